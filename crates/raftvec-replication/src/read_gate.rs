@@ -25,7 +25,7 @@ pub struct ReadPermit {
     pub read_index: u64,
 }
 
-/// The number of times that the gate has been closed. A check made in one epoch is void in the next.
+/// Increases when the gate closes or cancels its reads. A check made in one epoch is void in the next.
 pub(crate) type Epoch = u64;
 
 #[derive(Clone, Copy, Default)]
@@ -160,6 +160,11 @@ impl ReadGate {
             state.epoch += 1;
             state.refreshed_at = None;
         });
+    }
+
+    /// Fails the reads that are waiting, and leaves the gate as it is.
+    pub fn cancel_waiting_reads(&self) {
+        self.state.send_modify(|state| state.epoch += 1);
     }
 
     /// Closes the gate and waits for the reads in progress.

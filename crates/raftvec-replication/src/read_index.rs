@@ -11,6 +11,7 @@ use futures::FutureExt;
 use openraft::ReadPolicy;
 use raftvec_api::CLUSTER_VERSION_4;
 use raftvec_mutation::Mutation;
+use raftvec_transport::TransportError;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -34,6 +35,8 @@ const BUSY_INTERVAL_FACTOR: u32 = 2;
 /// The timer rounds it up to the next millisecond.
 const MIN_BUSY_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(6);
+/// A removed replica receives no entry, so its reads would wait for any read index until their timeout.
+const NON_MEMBER_REASON: &str = "the sender is not a member of the group";
 
 /// What a read must observe.
 #[derive(Clone, Copy, Debug)]
@@ -329,10 +332,14 @@ impl Instance {
             is_catching_up: !group.gate.is_serving(),
             vote: self.get_confirmed_vote(),
         };
-        let log_id: LogId = group
+        let response = group
             .call_peer(leader, request, group.host.config.get_request_timeout())
-            .await
-            .ok()?;
+            .await;
+        if matches!(&response, Err(TransportError::Rejected(reason)) if reason == NON_MEMBER_REASON)
+        {
+            group.gate.cancel_waiting_reads();
+        }
+        let log_id: LogId = response.ok()?;
         // This reply can precede the first append, and the index may be applied in another history.
         self.check_history(log_id.leader_id.term, [log_id]).ok()?;
         Some(log_id.index)
@@ -388,6 +395,10 @@ impl Instance {
             && let Some(log_id) = self.confirm_with_follower(follower, vote).await?
         {
             return Ok(log_id);
+        }
+        let members = self.log.get_effective_members();
+        if self.raft.is_leader() && !members.list_nodes().contains(&follower) {
+            return Err(NON_MEMBER_REASON.into());
         }
         self.confirm_read_index().await
     }

@@ -45,16 +45,14 @@ impl ShardState {
         let replicas = self.replicas.load();
         let candidates = replicas.iter().filter(|replica| {
             let node_id = replica.get_node_id();
-            destination.node_id.is_none_or(|id| id == node_id)
-                && (replica.is_voter || !destination.is_write())
-                && is_candidate(node_id)
+            destination.node_id.is_none_or(|id| id == node_id) && is_candidate(node_id)
         });
         let replica = if destination.is_write() {
             let leader_node_id = *self.leader_node_id.lock();
-            candidates.min_by_key(|replica| {
-                let is_follower = Some(replica.get_node_id()) != leader_node_id;
-                (is_follower, replica.get_health())
-            })
+            let is_leader = |replica: &Replica| Some(replica.get_node_id()) == leader_node_id;
+            candidates
+                .filter(|replica| replica.is_voter || is_leader(replica))
+                .min_by_key(|replica| (!is_leader(replica), replica.get_health()))
         } else {
             candidates.min_by_key(|replica| {
                 let load = replica.estimate_load(destination.class);

@@ -182,7 +182,7 @@ pub(crate) enum Health {
 /// recover independently.
 pub(crate) struct Replica {
     pub host: Arc<NodeState>,
-    /// A read replica never leads, so it gets no write.
+    /// Any other replica gets a write only as the known leader, which the target of a move can be.
     pub is_voter: bool,
     /// Only lookups have samples, since the others vary too much.
     latencies: PerClass<LatencyEstimate>,

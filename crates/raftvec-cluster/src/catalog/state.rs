@@ -206,7 +206,7 @@ impl CatalogState {
                 .collect(),
             collections: self
                 .list_active_collections()
-                .map(CollectionRecord::to_api)
+                .map(CollectionRecord::to_routing_api)
                 .collect(),
             deleting_collections: self.tombstones.keys().cloned().collect(),
         }
@@ -242,5 +242,17 @@ impl CollectionRecord {
             spec: Some(self.spec.0.clone()),
             shards: self.shards.iter().map(to_placement).collect(),
         }
+    }
+
+    /// Also lists the target of each move as a read replica. Raft replaces the source with it before
+    /// the catalog does, and a failure in between can make it the leader, or one of two readers.
+    fn to_routing_api(&self) -> api::Collection {
+        let mut collection = self.to_api();
+        for (placement, group) in collection.shards.iter_mut().zip(&self.shards) {
+            let node_ids = &mut placement.read_replica_node_ids;
+            let target = group.get_move_target();
+            node_ids.extend(target.filter(|target| !node_ids.contains(target)));
+        }
+        collection
     }
 }

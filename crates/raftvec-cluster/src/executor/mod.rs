@@ -56,7 +56,8 @@ pub(crate) async fn run_executor<S: ShardMachine>(member: &Member<S>) -> Infalli
 enum JobKey {
     Commands,
     RecordExpiry,
-    Task(GroupId),
+    /// An instruction to a node that has become silent must not delay one to its successor.
+    Task(GroupId, NodeId),
     /// Announces a catalog version to a node.
     Announcement(NodeId, u64),
     /// Looks for a node that sends no heartbeat.
@@ -112,7 +113,7 @@ impl Executor {
         }
         for task in plan.tasks {
             self.start_job(
-                JobKey::Task(task.group_id),
+                JobKey::Task(task.group_id, task.node_id),
                 execute_task(leader.clone(), task),
             );
         }

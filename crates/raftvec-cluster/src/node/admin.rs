@@ -60,17 +60,18 @@ impl<S: ShardMachine> ClusterNode<S> {
             join_all(requests),
             self.get_context().discover_leader(&state)
         );
-        let topology = state.to_topology();
+        let records = state.list_active_collections();
+        let collections = Vec::from_iter(records.map(|record| record.to_api()));
         Ok(ClusterStatus {
             responder_node_id: None,
-            cluster_id: topology.cluster_id,
-            cluster_version: topology.cluster_version,
+            cluster_id: state.cluster_id.to_string(),
+            cluster_version: state.extension.cluster_version,
             catalog_leader_node_id: leader.ok(),
-            purge: Some(summarize_purges(&nodes, &topology.collections)),
+            purge: Some(summarize_purges(&nodes, &collections)),
             outages: list_outages(&state, &nodes),
             warnings: crate::warnings::list_warnings(&state, &nodes),
             nodes,
-            collections: topology.collections,
+            collections,
             moves: list_moves(&state),
             is_balancing_paused: state.is_balancing_paused(),
             min_read_replicas: state

@@ -6,6 +6,7 @@ mod collections;
 mod deleted_writes;
 mod former_voters;
 mod identity;
+mod interrupted_moves;
 mod join_addresses;
 mod list_machine;
 mod older_releases;
