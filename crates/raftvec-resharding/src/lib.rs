@@ -5,11 +5,13 @@
 //! docs/resharding.md.
 
 mod coordinator;
+mod forecast;
 mod placement;
 mod planner;
 mod quarantine;
 
 pub use coordinator::{Action, Coordinator};
+pub use forecast::LoadForecast;
 pub use placement::{Access, Effect, Placement, StepContext, StoredPlacement};
 pub use planner::{CollectionLoad, MoveEligibility, Plan, TenantLoad};
 pub use quarantine::{CopyPart, TenantCopy, TenantShards, group_by_tenant, merge_schemas};

@@ -4,7 +4,7 @@
 //! slices of a size that triggers neither, and every other move lowers the sum of the squared shard
 //! sizes. Query load plays no part, because read replicas follow it faster and more cheaply.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 
 use raftvec_api::MoveTenant;
@@ -29,9 +29,12 @@ const MAX_COLOCATED_SHARE: f64 = 0.25;
 const MIN_SHARD_SHARE: f64 = 0.05;
 /// The least imbalance that is worth correcting.
 const MIN_IMBALANCE_SHARE: f64 = 0.025;
+/// During a load, only a shard of this size gives up slices that are below that imbalance. Each move
+/// costs its busy source a purge and a save.
+const MAX_LOADING_SHARE: f64 = 2.0;
 
 // Shares of the mean shard size, outside which the collection is unbalanced.
-const MAX_BALANCED_SHARE: f64 = 1.25;
+const MAX_BALANCED_SHARE: f64 = 1.5;
 const MIN_BALANCED_SHARE: f64 = 0.5;
 
 /// What the planner may do with a tenant.
@@ -96,6 +99,16 @@ pub struct CollectionLoad {
     pub target_item_count: u64,
 }
 
+/// What the sizes in a [`CollectionLoad`] are.
+#[derive(Clone, Copy, PartialEq)]
+enum Activity {
+    Steady,
+    /// The present ones during a bulk load.
+    Loading,
+    /// Those that are expected at its end. They only cause splits.
+    Forecast,
+}
+
 /// The planner's output.
 #[derive(Debug, PartialEq)]
 pub enum Plan {
@@ -111,14 +124,31 @@ impl CollectionLoad {
         (item_count as f64) < MIN_SHARD_SHARE * target_item_count as f64
     }
 
-    /// Plans the next changes.
-    pub fn create_plan(mut self) -> Plan {
+    /// Plans the next changes of a collection that is not being loaded.
+    pub fn create_plan(self) -> Plan {
+        self.plan_changes(Activity::Steady)
+    }
+
+    /// Plans the next changes during a bulk load. `expected_counts` has an item count for each tenant,
+    /// by which it is split. Nothing is merged, and only large imbalances are corrected.
+    pub fn create_loading_plan(self, expected_counts: &[u64]) -> Plan {
+        let mut forecast = self.clone();
+        for (tenant, &item_count) in forecast.tenants.iter_mut().zip(expected_counts) {
+            tenant.item_count = item_count;
+        }
+        match forecast.plan_changes(Activity::Forecast) {
+            Plan::Moves(moves) if moves.is_empty() => self.plan_changes(Activity::Loading),
+            plan => plan,
+        }
+    }
+
+    fn plan_changes(mut self, activity: Activity) -> Plan {
         // Every node holds every item, and more shards would only make queries fan out.
         if self.node_count <= self.replication_factor {
             return Plan::Moves(Vec::new());
         }
         let shard_count = self.compute_shard_count();
-        if shard_count > self.shard_count {
+        if shard_count > self.shard_count && activity != Activity::Forecast {
             return Plan::AddShards(shard_count as u32);
         }
         // The largest tenants have the most queries, and their moves grow the fastest with a delay.
@@ -141,8 +171,8 @@ impl CollectionLoad {
                 _ => break,
             }
             let Some((index, shard_indexes, reason)) = self
-                .plan_resize(&sizes)
-                .or_else(|| self.plan_balancing(&sizes))
+                .plan_resize(&sizes, activity)
+                .or_else(|| self.plan_balancing(&sizes, activity))
             else {
                 break;
             };
@@ -229,13 +259,14 @@ impl CollectionLoad {
         shard_indexes
     }
 
-    fn plan_resize(&self, sizes: &[f64]) -> Option<(usize, Vec<u32>, String)> {
+    fn plan_resize(&self, sizes: &[f64], activity: Activity) -> Option<(usize, Vec<u32>, String)> {
         self.tenants.iter().enumerate().find_map(|(index, tenant)| {
             let slice_count = self.compute_slice_count(tenant);
             let verb = match slice_count.cmp(&tenant.shard_indexes.len()) {
-                std::cmp::Ordering::Greater => "split",
-                std::cmp::Ordering::Less => "merge",
-                std::cmp::Ordering::Equal => return None,
+                Ordering::Greater if activity == Activity::Forecast => "split by the expected size",
+                Ordering::Greater => "split",
+                Ordering::Less if activity == Activity::Steady => "merge",
+                _ => return None,
             };
             let other_sizes = tenant.subtract_slices(sizes);
             let mut shard_indexes = self.list_targets(&other_sizes).get(..slice_count)?.to_vec();
@@ -249,41 +280,73 @@ impl CollectionLoad {
         })
     }
 
-    /// Moves the largest slice after which its source is still no smaller than its target.
-    fn plan_balancing(&self, sizes: &[f64]) -> Option<(usize, Vec<u32>, String)> {
+    /// Returns the size above which each shard gives up tenants. It tolerates what one slice may have.
+    /// A lower limit would take hundreds of moves to remove the small tenants beside a large one.
+    fn compute_max_sizes(&self, mean_size: f64) -> Vec<f64> {
+        let mut base_sizes = vec![mean_size; self.shard_count];
+        for tenant in &self.tenants {
+            for &shard_index in &tenant.shard_indexes {
+                let size = &mut base_sizes[shard_index as usize];
+                *size = size.max(tenant.get_slice_size());
+            }
+        }
+        let limit_size = |size| f64::min(MAX_BALANCED_SHARE * size, self.scale_target(SPLIT_SHARE));
+        base_sizes.into_iter().map(limit_size).collect()
+    }
+
+    /// Moves the largest slice of any shard after which its source is still no smaller than its target.
+    fn plan_balancing(
+        &self,
+        sizes: &[f64],
+        activity: Activity,
+    ) -> Option<(usize, Vec<u32>, String)> {
+        if activity == Activity::Forecast {
+            return None;
+        }
         let get_size = |shard_index: u32| sizes[shard_index as usize];
         let mean_size = sizes.iter().sum::<f64>() / sizes.len() as f64;
         let min_imbalance = self.scale_target(MIN_IMBALANCE_SHARE);
-        let targets = self.list_targets(sizes);
-        let mut sources = Vec::from_iter(0..self.shard_count as u32);
-        sources.retain(|&source| get_size(source) > mean_size);
-        sources.sort_by(|&left, &right| get_size(right).total_cmp(&get_size(left)));
-        sources.into_iter().find_map(|source| {
-            let candidates = self.tenants.iter().enumerate().filter_map(|(index, tenant)| {
-                let is_movable = tenant.move_eligibility == MoveEligibility::Free && tenant.shard_indexes.contains(&source);
-                let mut targets = targets.iter().filter(|_| is_movable);
-                let &target = targets.find(|target| !tenant.shard_indexes.contains(target))?;
-                let is_unbalanced = get_size(source) > MAX_BALANCED_SHARE * mean_size
-                    || get_size(target) < MIN_BALANCED_SHARE * mean_size;
+        let (targets, max_sizes) = (self.list_targets(sizes), self.compute_max_sizes(mean_size));
+        let (mut candidates, mut movable_sizes) = (Vec::new(), vec![0.0; sizes.len()]);
+        for (index, tenant) in self.tenants.iter().enumerate() {
+            let (size, sources) = (tenant.get_slice_size(), &tenant.shard_indexes);
+            let is_movable = tenant.move_eligibility == MoveEligibility::Free && size > 0.0;
+            let target = targets.iter().find(|target| !sources.contains(target));
+            let Some(&target) = target.filter(|_| is_movable) else {
+                continue;
+            };
+            for &source in sources
+                .iter()
+                .filter(|&&source| get_size(source) > mean_size)
+            {
+                let is_too_large = get_size(source) > max_sizes[source as usize];
+                let is_unbalanced = match activity {
+                    Activity::Steady => {
+                        is_too_large || get_size(target) < MIN_BALANCED_SHARE * mean_size
+                    }
+                    _ if size >= min_imbalance => is_too_large,
+                    _ => get_size(source) > self.scale_target(MAX_LOADING_SHARE),
+                };
                 let difference = get_size(source) - get_size(target);
-                let size = tenant.get_slice_size();
-                (is_unbalanced && difference >= min_imbalance && size > 0.0 && 2.0 * size <= difference)
-                    .then_some((size, index, target))
-            });
-            let candidates = Vec::from_iter(candidates);
-            // The small tenants beside a huge one are not worth a move each.
-            if candidates.iter().map(|(size, ..)| size).sum::<f64>() < min_imbalance {
-                return None;
+                if is_unbalanced && difference >= min_imbalance.max(2.0 * size) {
+                    candidates.push((size, index, source, target));
+                    movable_sizes[source as usize] += size;
+                }
             }
-            let (size, index, target) = candidates.into_iter().max_by(|left, right| left.0.total_cmp(&right.0))?;
-            let shard_indexes = self.tenants[index].shard_indexes.iter();
-            let reason = format!(
-                "balance: shard {source} has {:.0} items, shard {target} has {:.0}, the mean is {mean_size:.0}, and {size:.0} move",
-                get_size(source),
-                get_size(target)
-            );
-            let replace_source = |&shard_index: &u32| if shard_index == source { target } else { shard_index };
-            Some((index, shard_indexes.map(replace_source).collect(), reason))
-        })
+        }
+        // The small tenants beside a huge one are not worth a move each.
+        candidates.retain(|&(_, _, source, _)| movable_sizes[source as usize] >= min_imbalance);
+        let (size, index, source, target) =
+            (candidates.into_iter()).max_by(|left, right| left.0.total_cmp(&right.0))?;
+        let reason = format!(
+            "balance: shard {source} has {:.0} items, shard {target} has {:.0}, the mean is {mean_size:.0}, and {size:.0} move",
+            get_size(source),
+            get_size(target)
+        );
+        let mut shard_indexes = self.tenants[index].shard_indexes.clone();
+        for shard_index in shard_indexes.iter_mut().filter(|index| **index == source) {
+            *shard_index = target;
+        }
+        Some((index, shard_indexes, reason))
     }
 }

@@ -1,5 +1,7 @@
 //! The layout in which an undeclared load of 9,000 Zipf-distributed tenants ends, on 144 nodes.
 
+use std::time::Duration;
+
 use raftvec_api::limits::DEFAULT_TARGET_SHARD_ITEM_COUNT;
 use raftvec_api::shard_sizing::compute_slice_count;
 use raftvec_api::sharding::get_home_shard;
@@ -7,12 +9,16 @@ use raftvec_resharding::*;
 
 const FULL_ITEM_COUNT: u64 = 150_000_000;
 const INITIAL_SHARD_COUNT: u32 = 48;
+/// Unless the shards limit the load.
+const LOAD_DURATION: Duration = Duration::from_secs(256);
 
 #[derive(Clone, Copy, Debug)]
 enum LoadOrder {
     /// All tenants grow in proportion.
     Interleaved,
     LargestTenantFirst,
+    /// Each tenant has its own client, and a shard takes at most its share of a round's items.
+    ShardLimited,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -22,8 +28,6 @@ struct BulkLoad {
     order: LoadOrder,
     /// Rounds of the planner during the load. The moves of a round finish before the next.
     round_count: u64,
-    /// The planner sees the sizes times this during the load.
-    projection_factor: f64,
 }
 
 const FULL_LOAD: BulkLoad = BulkLoad {
@@ -31,7 +35,6 @@ const FULL_LOAD: BulkLoad = BulkLoad {
     target_item_count: DEFAULT_TARGET_SHARD_ITEM_COUNT,
     order: LoadOrder::Interleaved,
     round_count: 32,
-    projection_factor: 1.0,
 };
 
 fn list_tenant_sizes(item_count: u64) -> Vec<u64> {
@@ -46,16 +49,16 @@ fn compute_fan_out(sizes: &[u64], slice_counts: impl Iterator<Item = usize>) -> 
     weights.sum::<u64>() as f64 / sizes.iter().sum::<u64>() as f64
 }
 
-/// Applies the next moves, and returns how many items they copy.
-fn run_round(collection: &mut CollectionLoad, projection_factor: f64) -> u64 {
-    let mut projection = collection.clone();
-    for tenant in &mut projection.tenants {
-        tenant.item_count = (tenant.item_count as f64 * projection_factor) as u64;
-    }
-    match projection.create_plan() {
+/// Applies the next moves, and returns how many items each copies.
+fn run_round(collection: &mut CollectionLoad, expected_counts: Option<&[u64]>) -> Vec<u64> {
+    let plan = match expected_counts {
+        Some(counts) => collection.clone().create_loading_plan(counts),
+        None => collection.clone().create_plan(),
+    };
+    match plan {
         Plan::AddShards(shard_count) => {
             collection.shard_count = shard_count as usize;
-            run_round(collection, projection_factor)
+            run_round(collection, expected_counts)
         }
         Plan::Moves(moves) => (moves.into_iter())
             .map(|(name, request)| {
@@ -66,13 +69,54 @@ fn run_round(collection: &mut CollectionLoad, projection_factor: f64) -> u64 {
                     false => tenant.item_count,
                 }
             })
-            .sum(),
+            .collect(),
     }
 }
 
+struct Outcome {
+    collection: CollectionLoad,
+    fan_out: f64,
+    copied_share: f64,
+    move_count: usize,
+    loading_round_count: u64,
+    /// The rounds with moves after the end of the load.
+    settling_round_count: usize,
+}
+
 impl BulkLoad {
-    /// Returns the settled collection, its fan-out, and the share of the items that was copied.
-    fn simulate_load(self) -> (CollectionLoad, f64, f64) {
+    fn add_items(self, collection: &mut CollectionLoad, sizes: &[u64], round: u64) {
+        let get_demand = |tenant: &TenantLoad, size: u64| {
+            size.div_ceil(self.round_count)
+                .min(size - tenant.item_count)
+        };
+        let mut shard_demands = vec![0; collection.shard_count];
+        for (tenant, &size) in collection.tenants.iter().zip(sizes) {
+            for &index in &tenant.shard_indexes {
+                shard_demands[index as usize] +=
+                    get_demand(tenant, size) / tenant.shard_indexes.len() as u64;
+            }
+        }
+        let shard_limit = self.item_count / self.round_count / u64::from(INITIAL_SHARD_COUNT);
+        let mut remaining_count = self.item_count * round / self.round_count;
+        for (tenant, &size) in collection.tenants.iter_mut().zip(sizes) {
+            tenant.item_count = match self.order {
+                LoadOrder::Interleaved => size * round / self.round_count,
+                LoadOrder::LargestTenantFirst => size.min(remaining_count),
+                LoadOrder::ShardLimited => {
+                    let demands = tenant
+                        .shard_indexes
+                        .iter()
+                        .map(|&index| shard_demands[index as usize]);
+                    let max_demand = demands.fold(shard_limit, u64::max);
+                    tenant.item_count
+                        + (get_demand(tenant, size) * shard_limit).div_ceil(max_demand)
+                }
+            };
+            remaining_count = remaining_count.saturating_sub(tenant.item_count);
+        }
+    }
+
+    fn simulate_load(self) -> Outcome {
         let sizes = list_tenant_sizes(self.item_count);
         let create_tenant = |index: usize| TenantLoad {
             name: index.to_string(),
@@ -90,28 +134,37 @@ impl BulkLoad {
             replication_factor: 3,
             target_item_count: self.target_item_count,
         };
-        let mut copied_count = 0;
-        for round in 1..=self.round_count {
-            let mut remaining_count = self.item_count * round / self.round_count;
-            for (tenant, &size) in collection.tenants.iter_mut().zip(&sizes) {
-                tenant.item_count = match self.order {
-                    LoadOrder::Interleaved => size * round / self.round_count,
-                    LoadOrder::LargestTenantFirst => size.min(remaining_count),
-                };
-                remaining_count -= tenant.item_count;
-            }
-            copied_count += run_round(&mut collection, self.projection_factor);
+        let mut copied_counts = Vec::new();
+        let (mut forecast, mut loading_round_count) = (LoadForecast::default(), 0);
+        let mut forecast_counts = |collection: &CollectionLoad| {
+            forecast.forecast_item_counts(
+                collection,
+                INITIAL_SHARD_COUNT,
+                LOAD_DURATION / self.round_count as u32,
+            )
+        };
+        forecast_counts(&collection);
+        while (collection.tenants.iter().zip(&sizes))
+            .any(|(tenant, &size)| tenant.item_count < size)
+        {
+            loading_round_count += 1;
+            self.add_items(&mut collection, &sizes, loading_round_count);
+            let expected_counts = forecast_counts(&collection);
+            copied_counts.extend(run_round(&mut collection, expected_counts.as_deref()));
         }
-        while let count @ 1.. = run_round(&mut collection, 1.0) {
-            copied_count += count;
-        }
+        let rounds = std::iter::repeat_with(|| run_round(&mut collection, None));
+        let settling_rounds = Vec::from_iter(rounds.take_while(|moves| !moves.is_empty()));
+        copied_counts.extend(settling_rounds.concat());
         let slice_counts = (collection.tenants.iter()).map(|tenant| tenant.shard_indexes.len());
         let fan_out = compute_fan_out(&sizes, slice_counts);
-        (
+        Outcome {
             collection,
             fan_out,
-            copied_count as f64 / self.item_count as f64,
-        )
+            copied_share: copied_counts.iter().sum::<u64>() as f64 / self.item_count as f64,
+            move_count: copied_counts.len(),
+            loading_round_count,
+            settling_round_count: settling_rounds.len(),
+        }
     }
 }
 
@@ -127,11 +180,48 @@ fn compute_declared_fan_out(item_count: u64, target_item_count: u64) -> f64 {
 fn default_target_gives_few_shard_requests_per_query_and_moves_few_items() {
     let fan_out = compute_declared_fan_out(FULL_ITEM_COUNT, DEFAULT_TARGET_SHARD_ITEM_COUNT);
     assert!(fan_out < 1.7, "declared: fan_out={fan_out}");
-    let (_, fan_out, copied_share) = FULL_LOAD.simulate_load();
-    assert!(
-        fan_out < 1.7 && copied_share < 0.25,
-        "fan_out={fan_out} copied_share={copied_share}"
-    );
+    for round_count in [1, 8, 32] {
+        let load = BulkLoad {
+            round_count,
+            ..FULL_LOAD
+        };
+        let Outcome {
+            fan_out,
+            copied_share,
+            settling_round_count,
+            ..
+        } = load.simulate_load();
+        assert!(
+            fan_out < 1.7 && copied_share < 0.25 && settling_round_count <= 5,
+            "round_count={round_count} fan_out={fan_out} copied_share={copied_share} \
+             settling_round_count={settling_round_count}"
+        );
+    }
+}
+
+#[test]
+fn forecast_splits_early_only_the_tenants_that_grow_with_the_collection() {
+    for (order, max_copied_share, max_round_count) in [
+        (LoadOrder::Interleaved, 0.1, 32),
+        (LoadOrder::LargestTenantFirst, 0.4, 32),
+        (LoadOrder::ShardLimited, 0.25, 100),
+    ] {
+        let Outcome {
+            fan_out,
+            copied_share,
+            move_count,
+            loading_round_count,
+            ..
+        } = BulkLoad { order, ..FULL_LOAD }.simulate_load();
+        assert!(
+            fan_out < 1.7
+                && copied_share < max_copied_share
+                && move_count < 100
+                && loading_round_count <= max_round_count,
+            "order={order:?} fan_out={fan_out} copied_share={copied_share} move_count={move_count} \
+             loading_round_count={loading_round_count}"
+        );
+    }
 }
 
 #[test]
@@ -145,20 +235,26 @@ fn measure_bulk_loads() {
             ..FULL_LOAD
         }));
     }
-    loads.extend([1.25, 1.5, 2.0].map(|projection_factor| BulkLoad {
-        projection_factor,
-        ..FULL_LOAD
-    }));
-    loads.extend([100, 125, 175, 200].map(|millions| BulkLoad {
+    loads.extend([20, 50, 100, 125, 175, 200].map(|millions| BulkLoad {
         item_count: millions * 1_000_000,
         ..FULL_LOAD
     }));
     loads.push(BulkLoad {
         order: LoadOrder::LargestTenantFirst,
+        round_count: 256,
         ..FULL_LOAD
     });
+    let orders = [LoadOrder::LargestTenantFirst, LoadOrder::ShardLimited];
+    loads.extend(orders.map(|order| BulkLoad { order, ..FULL_LOAD }));
     for load in loads {
-        let (collection, fan_out, copied_share) = load.simulate_load();
+        let Outcome {
+            collection,
+            fan_out,
+            copied_share,
+            move_count,
+            loading_round_count,
+            settling_round_count,
+        } = load.simulate_load();
         let mut sizes = vec![0; collection.shard_count];
         for tenant in &collection.tenants {
             for &index in &tenant.shard_indexes {
@@ -166,7 +262,7 @@ fn measure_bulk_loads() {
             }
         }
         println!(
-            "{load:?}: declared_fan_out={:.2} fan_out={fan_out:.2} copied={copied_share:.3} shards={} largest={}",
+            "{load:?}: declared_fan_out={:.2} fan_out={fan_out:.2} copied={copied_share:.3} moves={move_count} loading_rounds={loading_round_count} settling_rounds={settling_round_count} shards={} largest={}",
             compute_declared_fan_out(load.item_count, load.target_item_count),
             sizes.len(),
             sizes.iter().max().unwrap(),

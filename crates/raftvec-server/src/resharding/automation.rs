@@ -11,7 +11,7 @@ use raftvec_api::{
     Result, TenantMove, TenantMoveState, TenantPlacement, require_field,
 };
 use raftvec_client::Client;
-use raftvec_resharding::{CollectionLoad, MoveEligibility, Plan, TenantLoad};
+use raftvec_resharding::{CollectionLoad, LoadForecast, MoveEligibility, Plan, TenantLoad};
 use tokio::time::Instant;
 
 use crate::proposals::list_led_shards;
@@ -40,6 +40,7 @@ struct Schedule {
     max_interval: Duration,
     /// When each failed attempt was first seen, by tenant and layout version.
     failure_times: HashMap<(String, u64), Instant>,
+    forecast: LoadForecast,
 }
 
 impl Schedule {
@@ -51,6 +52,7 @@ impl Schedule {
             last_size: None,
             max_interval: MAX_INTERVAL,
             failure_times: HashMap::new(),
+            forecast: LoadForecast::default(),
         }
     }
 
@@ -148,16 +150,28 @@ impl Round<'_> {
 
     /// Returns whether the collection is changing.
     async fn apply_plan(&self, schedule: &mut Schedule) -> Result<bool> {
-        let name = &require_field("spec", self.collection.spec.as_ref())?.name;
+        let spec = require_field("spec", self.collection.spec.as_ref())?;
+        let name = &spec.name;
         let session = self.router.open_session(name);
         let description = session.describe(Describe { list_tenants: true }).await?;
-        schedule.record_item_count(description.item_count);
         let mut load = self.describe_load(&description, schedule)?;
-        if load.clone().create_plan() == Plan::Moves(Vec::new()) {
-            return Ok(load
-                .tenants
-                .iter()
-                .any(|tenant| tenant.move_eligibility == MoveEligibility::Moving));
+        let elapsed = schedule.last_size.map(|(time, _)| time.elapsed());
+        schedule.record_item_count(description.item_count);
+        let expected_counts = (schedule.forecast).forecast_item_counts(
+            &load,
+            spec.shard_count,
+            elapsed.unwrap_or_default(),
+        );
+        let create_plan = |load: CollectionLoad| match &expected_counts {
+            Some(counts) => load.create_loading_plan(counts),
+            None => load.create_plan(),
+        };
+        if create_plan(load.clone()) == Plan::Moves(Vec::new()) {
+            let is_moving =
+                |tenant: &TenantLoad| tenant.move_eligibility == MoveEligibility::Moving;
+            // The end of a load permits further changes.
+            let may_have_ended = elapsed.is_none() || schedule.forecast.is_paused();
+            return Ok(may_have_ended || load.tenants.iter().any(is_moving));
         }
         // The status asks every node, so only a round that changes something reads it.
         let status = self.cluster.get_cluster_status().await?;
@@ -167,7 +181,7 @@ impl Round<'_> {
             .iter()
             .filter(|node| node.reachable && !node.draining)
             .count();
-        match load.create_plan() {
+        match create_plan(load) {
             Plan::AddShards(shard_count) => {
                 tracing::info!(collection = ?name, shard_count, item_count = description.item_count, "adding shards");
                 let collection = name.clone();
