@@ -48,6 +48,8 @@ struct Round<'a> {
     shards: &'a dyn MoveShards,
     coordinator: &'a Coordinator,
     is_final: bool,
+    /// Whether an earlier round has copied the rows that the tenant had at the start.
+    is_catch_up: bool,
     /// The response of each target with the greatest position.
     states: parking_lot::Mutex<BTreeMap<u32, PartitionState>>,
 }
@@ -63,10 +65,11 @@ impl RowCopier {
         for source in coordinator.list_sources() {
             self.sources.entry(source).or_default();
         }
-        let round = Round {
+        let mut round = Round {
             shards,
             coordinator,
             is_final,
+            is_catch_up: false,
             states: Default::default(),
         };
         if !is_final {
@@ -90,6 +93,7 @@ impl RowCopier {
             if is_final || counts.iter().sum::<usize>() <= MAX_FINAL_ROW_COUNT {
                 break;
             }
+            round.is_catch_up = true;
         }
         Ok(round.states.into_inner().into_iter().collect())
     }
@@ -173,6 +177,7 @@ impl Round<'_> {
                 layout_version: tenant_move.layout_version,
                 kind: Some(move_step::Kind::Import(RowImport {
                     is_final: self.is_final,
+                    is_catch_up: self.is_catch_up,
                     ..import
                 })),
             };

@@ -3,7 +3,7 @@
 use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{MoveStep, Result, WriteRequest, move_step};
+use raftvec_api::{MoveStep, Result, RowImport, WriteRequest, move_step};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardReplica;
@@ -19,9 +19,10 @@ const BACKLOGGED_BYTES_PER_S: u64 = 2 << 20;
 
 /// Waits until the leader and the other voters that respond have time for `request`.
 pub async fn admit_write(shard: &ShardReplica, request: &WriteRequest) -> Result<()> {
+    let is_catch_up = find_import(request).is_some_and(|import| import.is_catch_up);
     let get_max_rate = || {
         let rate = shard.replica.get_max_write_rate();
-        match has_index_backlog(shard) {
+        match !is_catch_up && has_index_backlog(shard) {
             true => rate.min(BACKLOGGED_BYTES_PER_S),
             false => rate,
         }
@@ -38,6 +39,16 @@ fn has_index_backlog(shard: &ShardReplica) -> bool {
     row_count > 0 && (shard.machine.shard.list_dimensions().into_iter()).any(exceeds_limit)
 }
 
+fn find_import(request: &WriteRequest) -> Option<&RowImport> {
+    match request.operation.as_ref()? {
+        Operation::MoveStep(MoveStep {
+            kind: Some(move_step::Kind::Import(import)),
+            ..
+        }) => Some(import),
+        _ => None,
+    }
+}
+
 /// Returns `None` for a change of a schema or layout, for which other requests may be waiting.
 fn describe_load(request: &WriteRequest) -> Option<WriteLoad> {
     let is_background = match request.operation.as_ref()? {
@@ -48,16 +59,15 @@ fn describe_load(request: &WriteRequest) -> Option<WriteLoad> {
         | Operation::Delete(_)
         | Operation::DeleteByFilter(_) => false,
         Operation::Backfill(_) => true,
-        Operation::MoveStep(MoveStep {
-            kind: Some(move_step::Kind::Import(import)),
-            ..
-        }) if !import.is_final => true,
+        _ if !find_import(request)?.is_final => true,
         _ => return None,
     };
+    // A move has another queue than its tenant, whose writes would otherwise keep it out.
+    let queue_offset = u64::from(find_import(request).is_some());
     let byte_count = request.encoded_len();
     Some(WriteLoad {
         cost_bytes: compute_entry_cost(byte_count),
-        tenant_hash: xxh3_64(get_tenant(&request.target).as_bytes()),
+        tenant_hash: xxh3_64(get_tenant(&request.target).as_bytes()) ^ queue_offset,
         is_bulk: is_background || byte_count > MAX_ORDINARY_WRITE_BYTES,
     })
 }
