@@ -8,7 +8,7 @@ use raftvec_api::{
 };
 
 use crate::read::ResponseSize;
-use crate::tenant::{Declaration, Tenant};
+use crate::tenant::{Declaration, Tenant, TenantTotals, is_named_tenant};
 use crate::view::View;
 
 impl View {
@@ -38,28 +38,23 @@ impl View {
                 .collect(),
             ..Description::default()
         };
-        let mut size = ResponseSize::default();
-        for (name, tenant) in self.select_named_tenants(tenant_name) {
-            let tenant = self.select_view(name)?.tenants.get(name).unwrap_or(tenant);
-            let status = TenantStatus {
-                name: name.to_owned(),
-                item_count: tenant.item_count,
-                generations: self.describe_generations(tenant),
-                is_deleted: tenant.extension.is_deleted,
-            };
-            if tenant_name.is_empty() {
-                add_to_totals(&mut description, &status);
-            }
-            if let Some(declaration) = &tenant.declaration {
+        if tenant_name.is_empty() {
+            add_to_totals(&mut description, &self.compute_visible_totals()?);
+        }
+        let declared_names = match tenant_name {
+            "" => Vec::from_iter(self.tenants.iter_declared_names()),
+            _ => vec![tenant_name],
+        };
+        for name in declared_names {
+            if let Some(declaration) =
+                (self.find_visible_tenant(name)?).and_then(|tenant| tenant.declaration.as_ref())
+            {
                 add_declared_items(&mut description, declaration, &self.get_layout(name));
             }
-            // Another shard may be the home of a deleted tenant, and list it without knowing that.
-            // A router also needs a deleted tenant's own activations, because they refuse a drop.
-            let is_omitted =
-                status.is_deleted && self.is_home_shard(name) && !self.has_own_activation(tenant);
-            if describe.list_tenants && !is_omitted {
-                description.tenants.push(size.add_element(status)?);
-            }
+        }
+        let mut size = ResponseSize::default();
+        if describe.list_tenants {
+            description.tenants = self.list_tenants(tenant_name, &mut size)?;
         }
         if describe.list_tenants && tenant_name.is_empty() {
             for placement in self.list_placements() {
@@ -75,6 +70,48 @@ impl View {
             };
         }
         Ok(description)
+    }
+
+    /// Returns a tenant's record as reads see it, which is that before an unfinished bulk write.
+    fn find_visible_tenant(&self, name: &str) -> Result<Option<&Tenant>> {
+        let earlier_tenant = self.select_view(name)?.tenants.get(name);
+        Ok((self.tenants.get(name)).map(|tenant| earlier_tenant.unwrap_or(tenant)))
+    }
+
+    fn compute_visible_totals(&self) -> Result<TenantTotals> {
+        let mut totals = self.tenants.get_totals().clone();
+        for name in (self.earlier_views.keys()).filter(|name| is_named_tenant(name)) {
+            let tenants = self.tenants.get(name).zip(self.find_visible_tenant(name)?);
+            if let Some((tenant, visible_tenant)) = tenants {
+                totals.subtract_tenant(tenant);
+                totals.add_tenant(visible_tenant);
+            }
+        }
+        Ok(totals)
+    }
+
+    fn list_tenants(
+        &self,
+        tenant_name: &str,
+        size: &mut ResponseSize,
+    ) -> Result<Vec<TenantStatus>> {
+        let mut statuses = Vec::new();
+        for (name, tenant) in self.select_named_tenants(tenant_name) {
+            let tenant = self.find_visible_tenant(name)?.unwrap_or(tenant);
+            // Another shard may be the home of a deleted tenant, and list it without knowing that.
+            // A router also needs a deleted tenant's own activations, because they refuse a drop.
+            let is_deleted = tenant.extension.is_deleted;
+            if is_deleted && self.is_home_shard(name) && !self.has_own_activation(tenant) {
+                continue;
+            }
+            statuses.push(size.add_element(TenantStatus {
+                name: name.to_owned(),
+                item_count: tenant.item_count,
+                generations: self.describe_generations(tenant),
+                is_deleted,
+            })?);
+        }
+        Ok(statuses)
     }
 
     pub fn list_payload_indexes(&self) -> Vec<PayloadIndexSpec> {
@@ -141,11 +178,11 @@ impl View {
     }
 }
 
-fn add_to_totals(description: &mut Description, tenant: &TenantStatus) {
-    description.item_count += tenant.item_count;
-    for (total, status) in description.generations.iter_mut().zip(&tenant.generations) {
-        total.active &= status.active;
-        total.missing_count += status.missing_count;
+fn add_to_totals(description: &mut Description, totals: &TenantTotals) {
+    description.item_count += totals.item_count;
+    for (status, coverage) in description.generations.iter_mut().zip(&totals.generations) {
+        status.active &= coverage.inactive_tenant_count == 0;
+        status.missing_count += coverage.missing_count;
     }
 }
 

@@ -17,6 +17,8 @@ use crate::vector_row_map::VectorRowMap;
 
 /// Covers a text id and a typical payload.
 const PREFETCHED_ITEM_BYTES: usize = 256;
+/// Covers a UUID.
+const PREFETCHED_ID_BYTES: usize = 36;
 
 /// The fixed-size part of a vector row. The row's data is the values, in the generation's datatype.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -208,7 +210,16 @@ impl Generation {
     }
 
     /// Starts loading the items that have the vector rows `row_numbers`, and the start of their data.
-    pub fn prefetch_items(&self, items: &ItemTable, row_numbers: impl Iterator<Item = u64>) {
+    pub fn prefetch_items(
+        &self,
+        items: &ItemTable,
+        row_numbers: impl Iterator<Item = u64>,
+        has_payloads: bool,
+    ) {
+        let byte_count = match has_payloads {
+            true => PREFETCHED_ITEM_BYTES,
+            false => PREFETCHED_ID_BYTES,
+        };
         let vectors = self.vectors.prefetch_rows(row_numbers).into_iter();
         let records = vectors.map(|(_, vector)| self.vectors.get_record(vector));
         let item_rows = records.map(|VectorRecord { item_row_number }| {
@@ -216,7 +227,7 @@ impl Generation {
         });
         for (_, item) in items.prefetch_rows(item_rows) {
             let data = items.get_segment(item).get_resident_data(item.offset);
-            prefetch_value(&data[..data.len().min(PREFETCHED_ITEM_BYTES)]);
+            prefetch_value(&data[..data.len().min(byte_count)]);
         }
     }
 

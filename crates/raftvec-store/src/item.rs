@@ -48,7 +48,10 @@ impl<'a> Id<'a> {
     pub fn to_message(self) -> ItemId {
         match self {
             Self::Number(number) => number.into(),
-            Self::Text(text) => String::from_utf8_lossy(text).into_owned().into(),
+            // The lossy conversion checks one byte at a time.
+            Self::Text(text) => (str::from_utf8(text).map(str::to_owned))
+                .unwrap_or_else(|_| String::from_utf8_lossy(text).into_owned())
+                .into(),
         }
     }
 }

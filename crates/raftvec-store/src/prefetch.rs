@@ -1,11 +1,15 @@
 //! Software prefetching.
 
+const LINE_BYTES: usize = 64;
+
 /// Starts loading the cache lines of `value`.
 #[inline]
 pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
-    for offset in (0..size_of_val(value)).step_by(64) {
-        let _address = start.wrapping_add(offset);
+    // A value that is not aligned can end in one more line than its size needs.
+    let misalignment = start.addr() % LINE_BYTES;
+    for offset in (0..misalignment + size_of_val(value)).step_by(LINE_BYTES) {
+        let _address = start.wrapping_sub(misalignment).wrapping_add(offset);
         // SAFETY: every x86-64 processor has SSE, and a prefetch has no visible effect.
         #[cfg(target_arch = "x86_64")]
         unsafe {

@@ -138,10 +138,17 @@ impl View {
         let values = decode_vector(vector, generation.metadata.spec.metric());
 
         let neighbors = self.find_neighbors(&tenant, generation, &values, query, deadline)?;
-        generation.prefetch_items(&self.items, neighbors.iter().map(|neighbor| neighbor.row));
+        let has_payloads = (query.projection.as_ref()).is_some_and(|projection| projection.payload);
+        let rows = neighbors.iter().map(|neighbor| neighbor.row);
+        generation.prefetch_items(&self.items, rows, has_payloads);
         let find_item =
             |&Neighbor { row, score }| Some((generation.find_item(&self.items, row)?, score));
-        let (locations, scores): (Vec<_>, Vec<_>) = neighbors.iter().filter_map(find_item).unzip();
+        let mut matches = (
+            Vec::with_capacity(neighbors.len()),
+            Vec::with_capacity(neighbors.len()),
+        );
+        matches.extend(neighbors.iter().filter_map(find_item));
+        let (locations, scores): (Vec<_>, Vec<_>) = matches;
         let alias_projection =
             self.limit_projection_to_alias(query.projection.as_ref(), Some(vector));
         let projection = alias_projection.as_ref().or(query.projection.as_ref());

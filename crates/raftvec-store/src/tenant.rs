@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use raftvec_api::{Error, Result, TenantLayout};
+use smol_str::SmolStr;
 
 use crate::apply::BulkWrite;
 
@@ -91,18 +92,75 @@ impl Tenant {
     }
 }
 
-/// Tenant records by name, in a persistent map that clones in constant time.
+/// Sums over tenants.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct TenantTotals {
+    pub item_count: u64,
+    /// By the index of the generation. It may omit generations while there is no tenant.
+    pub generations: Vec<CoverageTotals>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct CoverageTotals {
+    pub inactive_tenant_count: u64,
+    pub missing_count: u64,
+}
+
+impl TenantTotals {
+    pub fn add_tenant(&mut self, tenant: &Tenant) {
+        self.combine_tenant(tenant, u64::wrapping_add);
+    }
+
+    pub fn subtract_tenant(&mut self, tenant: &Tenant) {
+        self.combine_tenant(tenant, u64::wrapping_sub);
+    }
+
+    fn combine_tenant(&mut self, tenant: &Tenant, combine: fn(u64, u64) -> u64) {
+        self.item_count = combine(self.item_count, tenant.item_count);
+        let generation_count = self.generations.len().max(tenant.coverages.len());
+        (self.generations).resize(generation_count, CoverageTotals::default());
+        for (index, coverage) in tenant.coverages.iter().enumerate() {
+            let totals = &mut self.generations[index];
+            totals.inactive_tenant_count =
+                combine(totals.inactive_tenant_count, (!coverage.is_active).into());
+            totals.missing_count = combine(totals.missing_count, tenant.get_missing_count(index));
+        }
+    }
+}
+
+/// Returns false for the implicit tenant, and for the hidden partition of a move.
+pub(crate) fn is_named_tenant(name: &str) -> bool {
+    !name.is_empty() && !name.starts_with(STAGING_PREFIX)
+}
+
+/// Tenant records by name, in a persistent map that clones in constant time. The other collections
+/// and the totals are derived from `records`.
 #[derive(Clone, Default)]
 pub(crate) struct TenantTable {
-    records: OrdMap<Arc<str>, Arc<Tenant>>,
-    /// The records that have an id but no items. It is derived from `records`.
-    emptied_names: OrdSet<Arc<str>>,
+    /// Short names are stored in the map's nodes, so a comparison is no further cache miss.
+    records: OrdMap<SmolStr, Arc<Tenant>>,
+    /// The records that have an id but no items.
+    emptied_names: OrdSet<SmolStr>,
+    /// The named tenants that have a declaration.
+    declared_names: OrdSet<SmolStr>,
+    /// Of the named tenants.
+    totals: TenantTotals,
     pub last_id: u32,
 }
 
 impl TenantTable {
-    pub fn get_records(&self) -> &OrdMap<Arc<str>, Arc<Tenant>> {
+    pub fn get_records(&self) -> &OrdMap<SmolStr, Arc<Tenant>> {
         &self.records
+    }
+
+    /// Returns the sums over the [named](is_named_tenant) tenants.
+    pub fn get_totals(&self) -> &TenantTotals {
+        &self.totals
+    }
+
+    /// Iterates over the named tenants that have a declaration.
+    pub fn iter_declared_names(&self) -> impl Iterator<Item = &str> {
+        self.declared_names.iter().map(SmolStr::as_str)
     }
 
     pub fn len(&self) -> usize {
@@ -135,13 +193,19 @@ impl TenantTable {
         self.insert_record(name.into(), Arc::new(tenant));
     }
 
-    fn insert_record(&mut self, name: Arc<str>, tenant: Arc<Tenant>) {
-        if tenant.item_count == 0 && tenant.id != UNUSED_TENANT_ID {
-            self.emptied_names.insert(name.clone());
-        } else if self.emptied_names.contains(&name) {
-            self.emptied_names.remove(&name);
+    fn insert_record(&mut self, name: SmolStr, tenant: Arc<Tenant>) {
+        let is_emptied = tenant.item_count == 0 && tenant.id != UNUSED_TENANT_ID;
+        set_membership(&mut self.emptied_names, &name, is_emptied);
+        let previous = self.records.insert(name.clone(), tenant.clone());
+        if is_named_tenant(&name) {
+            set_membership(
+                &mut self.declared_names,
+                &name,
+                tenant.declaration.is_some(),
+            );
+            self.totals.add_tenant(&tenant);
+            previous.inspect(|previous| self.totals.subtract_tenant(previous));
         }
-        self.records.insert(name, tenant);
     }
 
     /// Only a restore removes records, before it saves a state without deltas.
@@ -154,10 +218,16 @@ impl TenantTable {
     /// The caller must give the record's rows to another record.
     pub fn remove(&mut self, name: &str) -> Option<Arc<Tenant>> {
         self.emptied_names.remove(name);
-        self.records.remove(name)
+        self.declared_names.remove(name);
+        let tenant = self.records.remove(name)?;
+        if is_named_tenant(name) {
+            self.totals.subtract_tenant(&tenant);
+        }
+        Some(tenant)
     }
 
     pub fn update_all(&mut self, update: impl Fn(&mut Tenant)) {
+        self.totals = TenantTotals::default();
         for (name, mut tenant) in std::mem::take(&mut self.records) {
             update(Arc::make_mut(&mut tenant));
             self.insert_record(name, tenant);
@@ -191,6 +261,15 @@ impl TenantTable {
     }
 }
 
+/// Copies no node of `names` unless it changes.
+fn set_membership(names: &mut OrdSet<SmolStr>, name: &SmolStr, is_member: bool) {
+    match (names.contains(name), is_member) {
+        (false, true) => drop(names.insert(name.clone())),
+        (true, false) => drop(names.remove(name)),
+        _ => {}
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::Xoshiro256PlusPlus;
@@ -199,7 +278,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn released_ids_equal_those_of_a_scan_of_all_records() {
+    fn derived_state_equals_that_of_a_scan_of_all_records() {
         let (mut table, mut rng) = (TenantTable::default(), Xoshiro256PlusPlus::seed_from_u64(1));
         let list_unused_ids = |table: &TenantTable| {
             let tenants = table.values().filter(|tenant| tenant.item_count == 0);
@@ -208,7 +287,11 @@ mod tests {
         };
         let mut released_count = 0;
         for _ in 0..5_000 {
-            let name = rng.random_range(0..20).to_string();
+            let name = match rng.random_range(0..20) {
+                0 => String::new(),
+                1 => get_staging_name("2"),
+                number => number.to_string(),
+            };
             match rng.random_range(0..12) {
                 0 => drop(table.remove(&name)),
                 1 => table.remove_if_empty(&name),
@@ -221,7 +304,16 @@ mod tests {
                 }
                 _ => {
                     let mut tenant = (table.get(&name).cloned())
-                        .unwrap_or_else(|| Tenant::new(std::iter::empty()));
+                        .unwrap_or_else(|| Tenant::new([true].into_iter()));
+                    tenant.coverages[0] = Coverage {
+                        is_active: rng.random(),
+                        vector_count: rng.random_range(0..3),
+                    };
+                    tenant.declaration = rng.random_bool(0.5).then(|| Declaration {
+                        version: 1,
+                        shard_indexes: vec![0],
+                        expected_item_count: 1,
+                    });
                     tenant.item_count = rng.random_range(0..3);
                     if tenant.item_count > 0 {
                         table.assign_id(&mut tenant).unwrap();
@@ -230,6 +322,14 @@ mod tests {
                 }
             }
             assert_eq!(table.emptied_names.len(), list_unused_ids(&table).len());
+            let tenants = || table.iter().filter(|(name, _)| !name.is_empty());
+            let mut expected_totals = TenantTotals::default();
+            tenants().for_each(|(_, tenant)| expected_totals.add_tenant(tenant));
+            if tenants().next().is_some() {
+                assert_eq!(table.totals, expected_totals);
+            }
+            let declared_tenants = tenants().filter(|(_, tenant)| tenant.declaration.is_some());
+            assert!((table.iter_declared_names()).eq(declared_tenants.map(|(name, _)| name)));
         }
         assert!(released_count > 100, "released_count={released_count}");
     }

@@ -15,6 +15,8 @@ use crate::view::{IndexedKeys, View};
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps refreshes to about a hundredth of a core on a shard with very many tenants.
 const REFRESH_INTERVAL_PER_TENANT: Duration = Duration::from_micros(200);
+/// A refresh and the check of a field take about 10 µs. Reads request their updates meanwhile.
+const REFRESH_INTERVAL_PER_FIELD: Duration = Duration::from_millis(20);
 /// An undeclared field is dropped after this many refreshes without a read: an hour or more.
 const MAX_IDLE_REFRESH_COUNT: u32 = 3_600;
 /// A smaller tenant's slots are indexed only once a query needs them.
@@ -22,7 +24,8 @@ const MIN_EAGER_ITEM_COUNT: u64 = 256;
 
 /// The last pass over all fields.
 pub(super) struct Refresh {
-    time: Instant,
+    next_time: Instant,
+    swept_index: u64,
     applied_index: u64,
     indexed_keys: IndexedKeys,
     format_version: u32,
@@ -34,29 +37,34 @@ impl PayloadIndexes {
         let Some(mut last_refresh) = self.last_refresh.try_lock() else {
             return;
         };
-        let interval =
-            MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_TENANT * view.tenants.len() as u32);
         if last_refresh.as_ref().is_some_and(|refresh| {
-            refresh.time.elapsed() < interval
+            Instant::now() < refresh.next_time
+                && refresh.swept_index == view.purge.swept_index
                 && Arc::ptr_eq(&refresh.indexed_keys, &view.indexed_keys)
         }) {
             return;
         }
-        let previous = last_refresh.replace(Refresh {
-            time: Instant::now(),
-            applied_index: view.applied_index,
-            indexed_keys: view.indexed_keys.clone(),
-            format_version: view.format_version,
-        });
+        let previous = last_refresh.take();
         let previous_keys = previous
             .as_ref()
             .map(|refresh| parse_keys(&refresh.indexed_keys, refresh.format_version));
         self.update_fields(view, &previous_keys.unwrap_or_default());
-        if previous.is_none_or(|refresh| refresh.applied_index != view.applied_index) {
-            for field in self.fields.read().values().flatten() {
+        let has_changed =
+            previous.is_none_or(|refresh| refresh.applied_index != view.applied_index);
+        let mut interval = REFRESH_INTERVAL_PER_TENANT * view.tenants.len() as u32;
+        for field in self.fields.read().values().flatten() {
+            interval += REFRESH_INTERVAL_PER_FIELD;
+            if has_changed {
                 self.schedule_field(field, Priority::Background);
             }
         }
+        *last_refresh = Some(Refresh {
+            next_time: Instant::now() + interval.max(MIN_REFRESH_INTERVAL),
+            swept_index: view.purge.swept_index,
+            applied_index: view.applied_index,
+            indexed_keys: view.indexed_keys.clone(),
+            format_version: view.format_version,
+        });
     }
 
     /// Indexes one block, and returns whether any needed it. `load_view` returns the newest view.

@@ -3,6 +3,7 @@
 //! A mismatch rebuilds a replica, so what a cluster version hashes must never change, and must be
 //! the same after a restore as after a replay.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -11,6 +12,7 @@ use prost::Message;
 use raftvec_api::CLUSTER_VERSION_4;
 use raftvec_resharding::{Placement, StoredPlacement};
 use serde::Serialize;
+use smol_str::SmolStr;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tenant::Tenant;
@@ -19,8 +21,8 @@ use crate::view::View;
 /// Computes digests in time proportional to the schema and to the changes since the last one.
 #[derive(Default)]
 pub(super) struct DigestCalculator {
-    tenants: HashSum<Tenant>,
-    placements: HashSum<Placement>,
+    tenants: HashSum<SmolStr, Tenant>,
+    placements: HashSum<Arc<str>, Placement>,
 }
 
 impl DigestCalculator {
@@ -52,12 +54,12 @@ fn list_row_words(view: &View) -> Vec<u64> {
 }
 
 /// The sum of the hashes of `records`.
-struct HashSum<V> {
-    records: OrdMap<Arc<str>, Arc<V>>,
+struct HashSum<K, V> {
+    records: OrdMap<K, Arc<V>>,
     sum: u64,
 }
 
-impl<V> Default for HashSum<V> {
+impl<K, V> Default for HashSum<K, V> {
     fn default() -> Self {
         Self {
             records: OrdMap::new(),
@@ -66,9 +68,9 @@ impl<V> Default for HashSum<V> {
     }
 }
 
-impl<V: PartialEq> HashSum<V> {
+impl<K: Ord + Clone + Deref<Target = str>, V: PartialEq> HashSum<K, V> {
     /// Returns the sum for `records`. It skips the nodes that they share with the previous ones.
-    fn update_sum(&mut self, records: &OrdMap<Arc<str>, Arc<V>>, hash: fn(&str, &V) -> u64) -> u64 {
+    fn update_sum(&mut self, records: &OrdMap<K, Arc<V>>, hash: fn(&str, &V) -> u64) -> u64 {
         for change in self.records.diff(records) {
             let (added, removed) = match change {
                 DiffItem::Add(name, record) => (hash(name, record), 0),
