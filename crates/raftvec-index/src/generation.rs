@@ -376,8 +376,8 @@ impl GenerationIndex {
         let mut statistics = IndexStatistics {
             unlinked_count: self.get_unlinked_count(),
             linked_since_save_count: self.get_unsaved_link_count(),
-            scan_count: self.context.scan_count.load(Ordering::Relaxed),
-            graph_search_count: self.context.graph_search_count.load(Ordering::Relaxed),
+            scan_count: self.get_scan_count(),
+            graph_search_count: self.get_graph_search_count(),
             measured_recall: self.get_measured_recall(),
             ..IndexStatistics::default()
         };
@@ -389,6 +389,16 @@ impl GenerationIndex {
             }
         }
         statistics
+    }
+
+    /// Returns [`IndexStatistics::scan_count`] in constant time.
+    pub fn get_scan_count(&self) -> u64 {
+        self.context.scan_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns [`IndexStatistics::graph_search_count`] in constant time.
+    pub fn get_graph_search_count(&self) -> u64 {
+        self.context.graph_search_count.load(Ordering::Relaxed)
     }
 
     /// Returns [`IndexStatistics::measured_recall`], without a visit to the tenants that have no graph.

@@ -100,7 +100,7 @@ fn estimate_data_bytes(
             kind: Some(payload_index_change::Kind::Create(_)),
             ..
         }) => {
-            let item_count = shard.machine.shard.get_statistics().item_count;
+            let item_count = shard.machine.shard.get_item_count();
             return Some(item_count * GROWTH_PER_INDEXED_ITEM_BYTES);
         }
         Operation::MoveStep(MoveStep {

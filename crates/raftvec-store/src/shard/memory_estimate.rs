@@ -13,7 +13,7 @@ const TENANT_RECORD_BYTES: u64 = 512;
 /// An item's entries in the id map and in the maps between item rows and vector rows.
 const ITEM_LOOKUP_BYTES: u64 = 32;
 
-fn estimate_index_bytes<'a>(
+pub(super) fn estimate_index_bytes<'a>(
     format_version: u32,
     tenants: &TenantTable,
     generations: impl Iterator<Item = &'a GenerationMetadata> + Clone,
@@ -55,12 +55,7 @@ impl Shard {
     /// Estimates the memory of the vector indexes, with the unused parts of their allocations.
     pub fn estimate_index_bytes(&self) -> u64 {
         let view = self.published_view.load();
-        let generations = view.generations.iter();
-        estimate_index_bytes(
-            view.format_version,
-            &view.tenants,
-            generations.map(|generation| &generation.metadata),
-        ) + view.sparse_indexes.get_memory_bytes()
+        self.index_sizes.get_sizes(&view).estimated_bytes + view.sparse_indexes.get_memory_bytes()
     }
 
     /// Estimates what the first vector of `tenant_name` allocates, in each generation that has none.

@@ -2,6 +2,7 @@
 
 mod cache;
 mod digest;
+mod index_sizes;
 mod memory_estimate;
 mod moves;
 mod pipeline;
@@ -28,6 +29,7 @@ use raftvec_resources::Deadline;
 use raftvec_snapshot::{Manifest, Repository, confirm_loaded_files};
 
 use self::digest::DigestCalculator;
+use self::index_sizes::IndexSizeCache;
 pub use self::recorded_writes::RecordedWrites;
 use self::retained_views::RetainedViews;
 pub use self::statistics::ShardStatistics;
@@ -63,6 +65,7 @@ pub struct Shard {
     /// while `removal_queue` is locked.
     published_view: ArcSwap<View>,
     retained_views: RetainedViews,
+    index_sizes: IndexSizeCache,
     client_count: AtomicUsize,
 }
 
@@ -80,6 +83,7 @@ impl Shard {
             digests: Mutex::default(),
             digest_calculator: Mutex::default(),
             retained_views: RetainedViews::default(),
+            index_sizes: IndexSizeCache::default(),
             client_count: AtomicUsize::new(0),
         }
     }

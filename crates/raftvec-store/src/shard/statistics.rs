@@ -43,7 +43,7 @@ pub struct ShardStatistics {
 }
 
 impl Shard {
-    /// Returns the counters, in time proportional to the number of tenants.
+    /// Returns the counters. With thousands of tenants, `index_bytes` can be some seconds old.
     pub fn get_statistics(&self) -> ShardStatistics {
         let view = self.published_view.load();
         let mut statistics = ShardStatistics {
@@ -53,17 +53,15 @@ impl Shard {
             unlinked_count: self.count_unindexed_vectors(),
             measured_recall: self.get_measured_recall(),
             row_bytes: view.get_row_bytes() as u64,
-            index_bytes: view.payload_indexes.get_memory_bytes()
+            index_bytes: self.index_sizes.get_sizes(&view).measured_bytes
                 + view.sparse_indexes.get_memory_bytes(),
             ..ShardStatistics::default()
         };
         for generation in &view.generations {
             statistics.evictable_bytes += generation.vectors.get_evictable_bytes() as u64;
             statistics.uncached_bytes += generation.vectors.get_uncached_bytes() as u64;
-            let index = generation.index.get_statistics();
-            statistics.graph_search_count += index.graph_search_count;
-            statistics.scan_count += index.scan_count;
-            statistics.index_bytes += index.memory_bytes;
+            statistics.graph_search_count += generation.index.get_graph_search_count();
+            statistics.scan_count += generation.index.get_scan_count();
         }
         statistics
     }
