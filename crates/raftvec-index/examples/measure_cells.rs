@@ -25,6 +25,7 @@ use crate::data::{Distribution, Vector};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ROWS_PER_APPEND: usize = 64;
+const WARMUP_QUERY_COUNT: usize = 4000;
 const LOAD_COUNT: usize = 3;
 const FLOATS_PER_LINE: usize = 16;
 
@@ -221,6 +222,18 @@ fn measure_tenants(arguments: &Arguments, row_count: usize) -> Result<()> {
         (0..arguments.query_count).map(|index| sample_vector(&data, !(index as u64))),
     );
     let rng = &mut SmallRng::seed_from_u64(1);
+    // The tables that these queries make busy pack their sketches.
+    for query in queries.iter().cycle().take(WARMUP_QUERY_COUNT) {
+        let index = &copies[rng.random_range(0..copies.len())];
+        index.search(
+            rng.random_range(0..tenant_count as u32),
+            query,
+            arguments.k,
+            &rows,
+            None,
+        )?;
+        while index.run_maintenance(&rows) {}
+    }
     for &selectivity in &arguments.selectivities {
         let filter = Filter::new(row_count, selectivity, rng);
         let filter = (selectivity < 1.0).then_some(&filter as RowFilter);

@@ -29,7 +29,7 @@ pub(crate) struct SearchRequest<'a, R> {
 
 pub(crate) struct TableResults {
     pub neighbors: Vec<Neighbor>,
-    /// Whether a measurement or a graph has become due.
+    /// Whether a measurement, a graph or packed sketches have become due.
     pub needs_maintenance: bool,
 }
 
@@ -71,7 +71,7 @@ impl<R: RowSource> TableSearch<'_, R> {
             self.count_search(false);
             return Ok(TableResults {
                 neighbors: self.search_cells(cells, None)?.neighbors,
-                needs_maintenance: false,
+                needs_maintenance: cells.is_packing_due(),
             });
         }
         let (model, effective_k) = (context.cost_model, self.request.count.effective_k);
@@ -104,7 +104,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         };
         Ok(TableResults {
             neighbors,
-            needs_maintenance,
+            needs_maintenance: needs_maintenance || cells.is_packing_due(),
         })
     }
 
@@ -190,14 +190,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         slots.sort_unstable();
         collector.append_rows(&mut rows);
         let (slots, rows) = (&slots[..], &rows[..]);
-        self.search_cells(
-            cells,
-            Some(GraphResults {
-                slots,
-                rows,
-                unlinked: None,
-            }),
-        )
+        self.search_cells(cells, Some(GraphResults { slots, rows }))
     }
 
     fn search_cells(

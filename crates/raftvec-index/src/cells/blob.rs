@@ -7,7 +7,8 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 
 use super::layout::LINE_BYTES;
-use crate::kernels::prefetch_line;
+
+const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -102,6 +103,30 @@ pub(super) fn prefetch_values<T>(values: &[T]) {
     let start = values.as_ptr().cast::<u8>();
     let padding = start.addr() % LINE_BYTES;
     for offset in (0..padding + size_of_val(values)).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_add(offset).cast());
+        prefetch_line(start.wrapping_add(offset));
     }
+}
+
+/// Starts loading the first of `lines` in each page. Calls in a row overlap their TLB misses, each of
+/// which would otherwise stall the loop that reaches the page.
+#[inline(always)]
+pub(super) fn prefetch_pages(lines: &[AlignedLine]) {
+    let (mut address, end) = (lines.as_ptr(), lines.as_ptr_range().end);
+    while address < end {
+        prefetch_line(address);
+        address = address.map_addr(|address| (address + 1).next_multiple_of(PAGE_BYTES));
+    }
+}
+
+/// Starts loading the line at `address` into the L2 cache, which can wait for more lines than the L1 cache.
+#[inline(always)]
+pub(super) fn prefetch_line<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch accepts any address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    crate::kernels::prefetch_line(address.cast());
 }

@@ -119,7 +119,16 @@ impl Block {
     }
 
     #[inline(always)]
-    pub fn get_batch(&self, layout: Layout, batch_index: usize) -> &[AlignedLine] {
+    pub fn get_batch_count(&self) -> usize {
+        self.row_count.div_ceil(LANE_COUNT)
+    }
+
+    #[inline(always)]
+    pub fn get_sketches(&self, layout: Layout) -> &[AlignedLine] {
+        &self.blob.get_lines()[..Sections::new(layout, self.row_count).slot_start]
+    }
+
+    fn get_batch(&self, layout: Layout, batch_index: usize) -> &[AlignedLine] {
         let line_count = layout.get_batch_line_count();
         &self.blob.get_lines()[batch_index * line_count..][..line_count]
     }

@@ -4,18 +4,15 @@ use std::sync::Arc;
 
 use bytemuck::Zeroable;
 
-use super::blob::prefetch_values;
+use super::blob::{prefetch_line, prefetch_values};
 use super::cell::{Cell, CellKind};
 use super::encoding::SignTables;
-use super::kernels::{CellSimd, SignBlock, run_kernel};
-use super::lanes::{Lanes, map_lanes, reduce_max, select_lanes, select_max};
+use super::kernels::{CellSimd, SignBlock};
+use super::lanes::{Lanes, map_lanes};
 use super::layout::{LANE_COUNT, Layout};
-use crate::kernels::{Kernel, iter_set_bits};
 
-/// An insert compares the centroids that are within this many standard deviations of being the nearest.
-const INSERT_BOUND_WIDTH: f32 = 1.5;
 /// In groups. A group's codes are prefetched at half this distance.
-const PREFETCH_DISTANCE: usize = 4;
+const PREFETCH_DISTANCE: usize = 8;
 
 /// The cells with `LANE_COUNT` consecutive indexes. The alignment keeps the reference counts, which
 /// every write changes, out of the lines that searches read.
@@ -23,14 +20,16 @@ const PREFETCH_DISTANCE: usize = 4;
 #[repr(C, align(64))]
 pub(super) struct Group {
     pub squared_norms: Lanes,
+    /// For the leading signs of the routing codes, as many as a sketch has.
+    pub sign_scales: Lanes,
     pub code_scales: Lanes,
     pub squared_radii: Lanes,
     /// 0 unless the cell is routed.
     pub row_counts: Lanes,
     /// The routing codes, by plane and chunk.
-    codes: Arc<[SignBlock]>,
+    pub codes: Arc<[SignBlock]>,
     /// The open routed cells.
-    open_mask: u32,
+    pub open_mask: u32,
     pub cells: [Option<Arc<Cell>>; LANE_COUNT],
 }
 
@@ -38,6 +37,7 @@ impl Group {
     pub fn new(layout: Layout) -> Self {
         Self {
             squared_norms: Lanes::default(),
+            sign_scales: Lanes::default(),
             code_scales: Lanes::default(),
             squared_radii: Lanes::default(),
             row_counts: Lanes::default(),
@@ -49,11 +49,34 @@ impl Group {
 
     /// Sets the routing code of `lane` to that of `cell`.
     pub fn set_centroid(&mut self, layout: Layout, lane: usize, cell: &Cell) {
-        let code = cell.centroid.encode_routing_code(layout.routing_quantizer);
+        let code = cell.centroid.encode_routing_code(layout);
         for (block, signs) in Arc::make_mut(&mut self.codes).iter_mut().zip(&code.signs) {
             block.set_signs(lane, signs);
         }
         (self.squared_norms[lane], self.code_scales[lane]) = (code.squared_norm, code.scale);
+        self.sign_scales[lane] = code.sign_scale;
+    }
+
+    pub fn copy_lane(&mut self, lane: usize, source: &Self, source_lane: usize) {
+        for (block, source) in Arc::make_mut(&mut self.codes)
+            .iter_mut()
+            .zip(&*source.codes)
+        {
+            block.set_signs(lane, &source.get_signs(source_lane));
+        }
+        self.squared_norms[lane] = source.squared_norms[source_lane];
+        self.sign_scales[lane] = source.sign_scales[source_lane];
+        self.code_scales[lane] = source.code_scales[source_lane];
+        self.cells[lane] = source.cells[source_lane].clone();
+        self.update_lane(lane);
+    }
+
+    /// Starts loading the fields that an estimate from the leading signs needs.
+    #[inline(always)]
+    pub fn prefetch_sign_fields(&self) {
+        prefetch_line(&self.codes);
+        prefetch_line(&self.squared_norms);
+        prefetch_line(&self.sign_scales);
     }
 
     /// Must follow every change of a cell.
@@ -121,13 +144,6 @@ impl Totals {
     }
 }
 
-/// An open routed cell, and a vector's squared distance from its centroid.
-#[derive(Clone, Copy)]
-pub(super) struct NearestCell {
-    pub index: usize,
-    pub squared_distance: f32,
-}
-
 impl Directory {
     #[inline(always)]
     pub fn find_cell(&self, index: usize) -> Option<&Cell> {
@@ -144,6 +160,18 @@ impl Directory {
         (cells.enumerate()).filter_map(|(index, cell)| Some((index, cell.as_deref()?)))
     }
 
+    pub fn list_routed_cells(&self) -> Vec<usize> {
+        for group in &self.groups {
+            prefetch_values(std::slice::from_ref(&**group));
+        }
+        let counts = self.groups.iter().flat_map(|group| &group.row_counts);
+        let mut indexes = Vec::with_capacity(self.totals.cell_count);
+        indexes.extend(
+            (counts.enumerate()).filter_map(|(index, &count)| (count > 0.0).then_some(index)),
+        );
+        indexes
+    }
+
     pub fn has_open_routed_cell(&self) -> bool {
         self.groups.iter().any(|group| group.open_mask != 0)
     }
@@ -158,120 +186,5 @@ impl Directory {
             prefetch_values(&group.codes);
         }
         &self.groups[index]
-    }
-
-    /// Returns the open routed cell other than `excluded_index` that is probably nearest to `vector`, if
-    /// its squared distance is under `limit`.
-    pub fn find_nearest_cell(
-        &self,
-        layout: Layout,
-        vector: &[f32],
-        excluded_index: Option<usize>,
-        limit: f32,
-    ) -> Option<NearestCell> {
-        if !self.has_open_routed_cell() {
-            return None;
-        }
-        let tables = SignTables::new(vector);
-        run_kernel!(Kernel::get_fastest(), |simd| {
-            let bounds = self.bound_scores(simd, layout, &tables, excluded_index);
-            self.compare_centroids(simd, vector, bounds, limit)
-        })
-    }
-
-    /// Lists about the `count` open routed cells other than `excluded_index` that are nearest to `vector`.
-    pub fn list_near_cells(
-        &self,
-        layout: Layout,
-        vector: &[f32],
-        excluded_index: usize,
-        count: usize,
-    ) -> Vec<usize> {
-        let tables = SignTables::new(vector);
-        let bounds = run_kernel!(Kernel::get_fastest(), |simd| {
-            self.bound_scores(simd, layout, &tables, Some(excluded_index))
-        });
-        let bounds = bounds.as_flattened();
-        let mut indexes =
-            Vec::from_iter((0..bounds.len()).filter(|&index| bounds[index] > f32::MIN));
-        if indexes.len() > count {
-            indexes.select_nth_unstable_by(count, |&a, &b| bounds[b].total_cmp(&bounds[a]));
-            indexes.truncate(count);
-        }
-        indexes
-    }
-
-    /// Returns upper bounds of minus half the squared distances, and the minimum for excluded cells.
-    #[inline(always)]
-    fn bound_scores(
-        &self,
-        simd: impl CellSimd,
-        layout: Layout,
-        vector: &SignTables,
-        excluded_index: Option<usize>,
-    ) -> Vec<Lanes> {
-        let error = INSERT_BOUND_WIDTH
-            * layout.routing_quantizer.get_product_error()
-            * vector.squared_norm.sqrt();
-        let mut bounds = Vec::with_capacity(self.groups.len());
-        for index in 0..self.groups.len() {
-            let group = self.read_group(index);
-            let products = group.estimate_products(simd, vector);
-            let values = map_lanes(|lane| {
-                products[lane] + error * group.code_scales[lane]
-                    - 0.5 * (vector.squared_norm + group.squared_norms[lane])
-            });
-            bounds.push(select_lanes(group.open_mask, &values, f32::MIN));
-        }
-        if let Some(bound) = excluded_index.and_then(|at| bounds.as_flattened_mut().get_mut(at)) {
-            *bound = f32::MIN;
-        }
-        bounds
-    }
-
-    #[inline(always)]
-    fn compare_centroids(
-        &self,
-        simd: impl CellSimd,
-        vector: &[f32],
-        mut bounds: Vec<Lanes>,
-        limit: f32,
-    ) -> Option<NearestCell> {
-        let mut maxima = [f32::MIN; LANE_COUNT];
-        for bounds in &bounds {
-            maxima = map_lanes(|lane| select_max(bounds[lane], maxima[lane]));
-        }
-        let (mut nearest, mut limit, mut indexes) = (None, limit, Vec::new());
-        // The cell with the greatest bound comes first, because its distance excludes most others.
-        for min_bound in [reduce_max(maxima).next_down().max(f32::MIN), f32::MIN] {
-            let min_bound = min_bound.max(-0.5 * limit);
-            indexes.clear();
-            for (group_index, bounds) in bounds.iter().enumerate() {
-                for lane in iter_set_bits(simd.find_greater_lanes(bounds, min_bound)) {
-                    let index = group_index * LANE_COUNT + lane;
-                    prefetch_values(std::slice::from_ref(&self.get_cell(index).centroid));
-                    indexes.push(index);
-                }
-            }
-            for (rank, &index) in indexes.iter().enumerate() {
-                if let Some(&later) = indexes.get(rank + PREFETCH_DISTANCE) {
-                    prefetch_values(self.get_cell(later).centroid.get_components());
-                }
-                let bound = std::mem::replace(&mut bounds.as_flattened_mut()[index], f32::MIN);
-                if bound <= -0.5 * limit {
-                    continue;
-                }
-                let squared_distance =
-                    (self.get_cell(index).centroid).compute_squared_distance(vector);
-                if squared_distance < limit {
-                    limit = squared_distance;
-                    nearest = Some(NearestCell {
-                        index,
-                        squared_distance,
-                    });
-                }
-            }
-        }
-        nearest
     }
 }

@@ -13,9 +13,9 @@
 use bytemuck::Zeroable;
 
 use super::blob::Blob;
-use super::kernels::{CHUNK_BYTES, CellSimd, SignTable, TABLE_OFFSET, vectorize};
+use super::kernels::{CHUNK_BYTES, CellSimd, MAX_ENTRY_SUM, SignTable, vectorize};
 use super::lanes::{Lanes, TINY, map_lanes, multiply_vectors, round_value, select_min, sum_pairs};
-use super::layout::{CHUNK_LENGTH, CODE_HEADER_BYTES, LINE_BYTES, Layout, Quantizer};
+use super::layout::{CHUNK_LENGTH, CODE_HEADER_BYTES, LANE_COUNT, LINE_BYTES, Layout, Quantizer};
 use crate::kernels::gather_bits;
 use crate::metric::Metric;
 use crate::record::find_max_magnitude;
@@ -33,6 +33,13 @@ fn round_to_bytes(values: &[f32], components: &mut [i8]) -> f32 {
         *component = round_value(value * factor) as i8;
     }
     step
+}
+
+/// Returns the scale of the signs of `head`, the leading components of a vector with `squared_norm`.
+#[inline(always)]
+fn compute_sign_scale(head: &[f32], squared_norm: f32) -> f32 {
+    let min_sum = MIN_SKETCHED_NORM_SHARE * squared_norm.sqrt() + TINY;
+    squared_norm / sum_pairs(head, head, |value, _| value.abs()).max(min_sum)
 }
 
 /// The levels of a vector under a [`Quantizer`].
@@ -91,6 +98,8 @@ pub(super) struct RoutingCode {
     /// By plane, most significant first, and then by chunk.
     pub signs: Vec<[u8; CHUNK_BYTES]>,
     pub scale: f32,
+    /// The scale of the leading signs alone, as many as a sketch has.
+    pub sign_scale: f32,
     pub squared_norm: f32,
 }
 
@@ -131,14 +140,15 @@ impl Centroid {
         Vec::from_iter(components.map(|&value| self.scale * f32::from(value)))
     }
 
-    pub fn encode_routing_code(&self, quantizer: Quantizer) -> RoutingCode {
-        let vector = self.decode_vector();
+    pub fn encode_routing_code(&self, layout: Layout) -> RoutingCode {
+        let (vector, quantizer) = (self.decode_vector(), layout.routing_quantizer);
         let squared_norm = multiply_vectors(&vector, &vector);
         let levels = Levels::new(quantizer, &vector, squared_norm);
         let planes = (0..quantizer.bit_count).rev();
         RoutingCode {
             signs: planes.flat_map(|bit| levels.iter_plane(bit)).collect(),
             scale: squared_norm / levels.multiply_vector(&vector).max(TINY),
+            sign_scale: compute_sign_scale(&vector[..layout.get_sign_count()], squared_norm),
             squared_norm,
         }
     }
@@ -218,9 +228,7 @@ impl EncodedRow {
         };
 
         let head = &residual[..layout.get_sign_count()];
-        let head_norm = sum_pairs(head, head, |value, _| value.abs())
-            .max(MIN_SKETCHED_NORM_SHARE * squared_radius.sqrt() + TINY);
-        let sketch_scale = ((squared_radius / head_norm).to_bits() + 0x8000) >> 16;
+        let sketch_scale = (compute_sign_scale(head, squared_radius).to_bits() + 0x8000) >> 16;
         let sign_product = sum_pairs(head, components, |value, component| {
             f32::from(component) * if value > 0.0 { 1.0 } else { -1.0 }
         });
@@ -310,13 +318,27 @@ impl SignTables {
         vectorize!(Self::compute_tables(vector))
     }
 
+    /// Returns the standard deviation that the rounding of the entries adds to a sum over `sign_count` signs.
+    pub fn compute_rounding_error(&self, sign_count: usize) -> f32 {
+        self.step * (sign_count as f32 / 4.0 / 12.0).sqrt()
+    }
+
     #[inline(always)]
     fn compute_tables(vector: &[f32]) -> Self {
-        let (nibbles, mut max_bits) = (vector.as_chunks::<4>().0, 0);
-        for [a, b, c, d] in nibbles {
-            max_bits = max_bits.max((a.abs() + b.abs() + c.abs() + d.abs()).to_bits());
+        let mut max_sum = TINY;
+        for chunk in vector.as_chunks::<CHUNK_LENGTH>().0 {
+            let mut sums = Lanes::default();
+            for values in chunk.as_chunks::<LANE_COUNT>().0 {
+                sums = map_lanes(|lane| sums[lane] + values[lane].abs());
+            }
+            // The components of the even bytes of signs, and those of the odd ones.
+            for sums in std::hint::black_box(sums).as_chunks::<8>().0 {
+                max_sum = max_sum.max(sums.iter().sum());
+            }
         }
-        let step = f32::from_bits(max_bits).max(TINY) / MAX_COMPONENT;
+        // Rounding adds up to half a step to each of the `CHUNK_BYTES` entries of a sum.
+        let step = max_sum / (f32::from(MAX_ENTRY_SUM) - 0.5 * CHUNK_BYTES as f32);
+        let nibbles = vector.as_chunks::<4>().0;
         let factors: [Lanes; 4] = std::array::from_fn(|bit| {
             map_lanes(|signs| if signs >> bit & 1 == 1 { 1.0 } else { -1.0 } / step)
         });
@@ -326,7 +348,7 @@ impl SignTables {
                 let entries = map_lanes(|signs| {
                     let low = a * factors[0][signs] + b * factors[1][signs];
                     let high = c * factors[2][signs] + d * factors[3][signs];
-                    round_value(low + high).wrapping_add(TABLE_OFFSET) as u8
+                    round_value(low + high) as i8
                 });
                 // Otherwise the compiler vectorizes across nibbles, with scattered stores.
                 table.0[index % 2][index / 2] = std::hint::black_box(entries);

@@ -97,6 +97,18 @@ impl CellIndex {
         self.partition.load().has_due_task()
     }
 
+    /// Returns whether [`Self::pack_sketches`] has work. Searches and removals cause that.
+    pub fn is_packing_due(&self) -> bool {
+        self.partition.load().is_packing_due()
+    }
+
+    /// Replaces or drops the copy of the sketches that makes scans of a busy table faster. It holds the
+    /// result of `reserve_bytes` while it writes a new copy, and makes none without one. Returns false if
+    /// nothing was due.
+    pub fn pack_sketches<T>(&self, reserve_bytes: impl FnOnce(usize) -> Option<T>) -> bool {
+        self.get_partition().pack_sketches(reserve_bytes)
+    }
+
     /// Returns the coordinates in which the rows are encoded.
     pub fn get_frame(&self) -> Arc<Frame> {
         self.partition.load().frame.clone()

@@ -90,10 +90,3 @@ pub(super) fn round_value(value: f32) -> i32 {
     const OFFSET: f32 = 12_582_912.0;
     ((value + OFFSET).to_bits()).wrapping_sub(OFFSET.to_bits()) as i32
 }
-
-/// Returns 2^`exponent` within 6%, for an exponent that is clamped to -100..=0. NaN counts as 0.
-#[inline(always)]
-pub(super) fn approximate_exp2(exponent: f32) -> f32 {
-    let exponent = select_max(select_min(exponent, 0.0), -100.0);
-    f32::from_bits((round_value(exponent * 16384.0).wrapping_add(127 << 14) << 9) as u32)
-}

@@ -103,6 +103,15 @@ impl Layout {
         self.sketch_chunk_count * CHUNK_LENGTH
     }
 
+    /// Like [`Quantizer::get_product_error`], for a sketch. The variance is that of the signs' error, plus that
+    /// of the dimensions without a sign.
+    pub fn get_sketch_error(self) -> f32 {
+        // The squared mean of the magnitude of a unit Gaussian.
+        const SIGN_GAIN: f32 = std::f32::consts::FRAC_2_PI;
+        let share = self.get_sign_count() as f32 / self.dimension as f32;
+        (share * (1.0 - SIGN_GAIN * share)).sqrt()
+    }
+
     /// Returns the size of the sketches of `LANE_COUNT` rows: their signs, and a line of factors.
     pub fn get_batch_line_count(self) -> usize {
         LANE_COUNT * self.get_sign_count() / 8 / LINE_BYTES + 1

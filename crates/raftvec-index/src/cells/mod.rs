@@ -3,8 +3,7 @@
 //! A row is addressed by a *slot*, a dense number that the caller assigns and that never changes while
 //! the row moves between cells. Its cell stores its residual twice: as a *sketch* of signs, which scans
 //! read, and as a *code* of two or four bits per dimension, which refines the best estimates. A search
-//! scans cells in the order of their chance to hold a result, until a statistical rule stops it. Nothing
-//! is calibrated.
+//! scans all sketches, unless it only completes the results of a graph. Nothing is calibrated.
 //!
 //! All that a search reads is immutable. A write copies what it changes and publishes a new
 //! *directory*, so searches take no lock, and a capture for a snapshot is one reference.
@@ -26,6 +25,8 @@ mod lanes;
 mod layout;
 mod locations;
 mod memory_estimate;
+mod nearest;
+mod packing;
 mod partition;
 mod rebuild;
 mod replacement;

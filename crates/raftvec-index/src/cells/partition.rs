@@ -14,6 +14,7 @@ use super::encoding::{Centroid, EncodedRow, FramedRow};
 use super::frame::Frame;
 use super::layout::{LANE_COUNT, Layout};
 use super::locations::Locations;
+use super::packing::Packer;
 use super::rebuild::{Plan, Router, create_cell};
 use super::search::{CellQuery, CellResults, SearchedTable};
 use super::writer::{RowBatches, Target, Writer};
@@ -59,6 +60,7 @@ pub(super) struct Partition {
     pub origin: Centroid,
     pub locations: Arc<Locations>,
     published: ArcSwap<Directory>,
+    packer: Packer,
     /// Never held while a distance is computed, and never taken by a search.
     pub writer: Mutex<Writer>,
     /// The groups with a lower index may have blocks in loaded files.
@@ -76,6 +78,7 @@ impl Partition {
             origin,
             locations,
             published: ArcSwap::default(),
+            packer: Packer::default(),
             loaded_group_count: AtomicUsize::new(0),
         }
     }
@@ -159,6 +162,7 @@ impl Partition {
             frame: &self.frame,
             directory: &self.published.load(),
             locations: &self.locations,
+            packer: &self.packer,
         };
         table.search(query, rows)
     }
@@ -198,6 +202,14 @@ impl Partition {
             }
         }
         false
+    }
+
+    pub fn is_packing_due(&self) -> bool {
+        (self.packer).is_update_due(self.layout, self.published.load().totals.row_count)
+    }
+
+    pub fn pack_sketches<T>(&self, reserve_bytes: impl FnOnce(usize) -> Option<T>) -> bool {
+        (self.packer).update_sketches(self.layout, &self.published.load_full(), reserve_bytes)
     }
 
     pub fn has_due_task(&self) -> bool {
@@ -304,6 +316,7 @@ impl Partition {
             memory_bytes: size_of::<Self>()
                 + self.frame.get_memory_bytes()
                 + self.locations.get_memory_bytes()
+                + self.packer.get_sketches().get_memory_bytes()
                 + directory.groups.len() * group_bytes
                 + directory.totals.memory_bytes,
         }

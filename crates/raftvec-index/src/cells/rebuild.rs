@@ -1,6 +1,6 @@
 //! The maintenance of one cell: it is planned without a lock, from the original vectors, and then committed.
 //!
-//! Every task lets each of its rows move to the nearest cell of the whole table. The splits of a growing
+//! Every task lets each of its rows move to the nearest cell around it. The splits of a growing
 //! table therefore act as iterations of k-means, and nothing is ever trained in bulk.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,7 @@ use super::directory::Directory;
 use super::encoding::{Centroid, EncodedRow, FramedRow};
 use super::kernels::vectorize;
 use super::layout::{LANE_COUNT, Layout, MAX_CELL_ROW_COUNT, SPLIT_ROW_COUNT};
+use super::nearest::Neighborhood;
 use super::strays::{MAX_STRAY_DISTANCE_SHARE, find_strays};
 use super::writer::{RowBatches, Target, Writer};
 
@@ -21,11 +22,13 @@ const OUTLIER_RADIUS_RATIO: f32 = 1.5;
 /// A row leaves its new cell only for one within this share of its squared distance. Copies of one
 /// vector therefore stay divided.
 const MAX_MOVE_DISTANCE_SHARE: f32 = 0.999;
-/// It moves up to this multiple of that cell's `outlier_limit`, because the stopping rule expects a row in
-/// its nearest cell. Cells of their own for such rows would multiply (journal 1401).
+/// It moves up to this multiple of that cell's `outlier_limit`, because a graph's supplement expects a row
+/// in its nearest cell. Cells of their own for such rows would multiply (journal 1401).
 const MAX_MOVE_LIMIT_FACTOR: f32 = 9.0;
 /// A cell that is due for a split may have fewer readable rows than that. It is split if it has this many.
 const MIN_BISECTED_ROW_COUNT: usize = SPLIT_ROW_COUNT - 4 * LANE_COUNT;
+/// In a table with this many cells, the rows of a rebuilt cell search only its neighborhood.
+const MIN_NEIGHBORHOOD_CELL_COUNT: usize = 1024;
 
 /// Routes and encodes rows for the cells of one directory.
 #[derive(Clone, Copy)]
@@ -113,8 +116,12 @@ impl<'a> Plan<'a> {
             }
             plan.add_new_cell(rows, &outliers);
         } else if !rows.is_empty() {
+            // The rows of an overflow cell have no common neighborhood.
+            let is_large = router.directory.totals.cell_count >= MIN_NEIGHBORHOOD_CELL_COUNT;
+            let neighborhood = (task == Task::Rebuild && is_large)
+                .then(|| Neighborhood::new(router.layout, router.directory, cell_index));
             for cluster in plan.list_clusters(rows) {
-                let members = plan.move_misplaced_rows(rows, cluster);
+                let members = plan.move_misplaced_rows(rows, cluster, neighborhood.as_ref());
                 plan.add_new_cell(rows, &members);
             }
         }
@@ -140,19 +147,28 @@ impl<'a> Plan<'a> {
     }
 
     /// Returns the members that are not nearer to an existing cell than to their own mean.
-    fn move_misplaced_rows(&mut self, rows: &[FramedRow], mut members: Cluster) -> Cluster {
+    fn move_misplaced_rows(
+        &mut self,
+        rows: &[FramedRow],
+        mut members: Cluster,
+        neighborhood: Option<&Neighborhood>,
+    ) -> Cluster {
         let (router, centroid) = (self.router, Centroid::new(&compute_mean(rows, &members)));
         members.retain(|&member| {
             raftvec_priority::yield_if_due();
             let (row, excluded_index) = (&rows[member], Some(self.cell_index));
             let limit = MAX_MOVE_DISTANCE_SHARE
                 * vectorize!(centroid.compute_squared_distance(&row.values));
-            let Some(nearest) = (router.directory).find_nearest_cell(
-                router.layout,
-                &row.values,
-                excluded_index,
-                limit,
-            ) else {
+            let nearest = match neighborhood {
+                Some(neighborhood) => neighborhood.find_nearest_cell(&row.values, limit),
+                None => (router.directory).find_nearest_cell(
+                    router.layout,
+                    &row.values,
+                    excluded_index,
+                    limit,
+                ),
+            };
+            let Some(nearest) = nearest else {
                 return true;
             };
             let (cell, target) = (

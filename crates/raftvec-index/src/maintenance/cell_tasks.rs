@@ -2,12 +2,25 @@
 
 use std::cell::RefCell;
 
+use raftvec_resources::get_memory_budget;
+
 use super::Progress;
 use crate::row_source::RowSource;
 use crate::table::Table;
 
-/// Splits, merges or drains one cell.
+/// Packs the sketches, or splits, merges or drains one cell.
 pub(super) fn maintain_cells(table: &Table, rows: &impl RowSource) -> Progress {
+    let reserve_bytes = |byte_count| {
+        let is_spare = byte_count as u64 <= (table.context.get_spare_bytes)();
+        is_spare.then(|| {
+            get_memory_budget()
+                .reserve_derived_data(byte_count as u64)
+                .ok()
+        })?
+    };
+    if (table.cells.get()).is_some_and(|cells| cells.pack_sketches(reserve_bytes)) {
+        return Progress::Advanced;
+    }
     let Some(cells) = table.cells.get().filter(|cells| cells.has_due_task()) else {
         return Progress::Idle;
     };

@@ -137,3 +137,46 @@ fn searches_are_complete_while_a_table_gets_cells_and_shrinks() {
     }
     assert!(fixture.get_current_table().state.lock().slot_count < 2200);
 }
+
+#[test]
+fn busy_table_packs_its_sketches_if_memory_is_spare_and_searches_see_later_changes() {
+    const ROW_COUNT: usize = 56_000;
+    const PACKED_BYTES: u64 = 2 << 20;
+    let mut generator = Generator::new(DIMENSION, 9);
+    let mut fixture = Fixture::with_cells(DIMENSION, Metric::Euclidean);
+    for _ in 0..ROW_COUNT / 500 {
+        fixture.append_vectors(generator.sample_clustered(500));
+        fixture.finish_maintenance();
+    }
+    let (queries, table) = (generator.sample_clustered(40), fixture.get_current_table());
+    let cells = table.cells.get().unwrap();
+    let search_all = |fixture: &Fixture| {
+        Vec::from_iter(queries.iter().map(|query| fixture.search(query, 10, None)))
+    };
+    let (unpacked_bytes, expected) = (fixture.get_memory_bytes(), search_all(&fixture));
+    assert!(cells.pack_sketches(|_| None::<()>) && !cells.is_packing_due());
+    fixture.finish_maintenance();
+    assert_eq!(fixture.get_memory_bytes(), unpacked_bytes);
+
+    search_all(&fixture);
+    fixture.finish_maintenance();
+    assert!(fixture.get_memory_bytes() >= unpacked_bytes + PACKED_BYTES);
+    assert_eq!(search_all(&fixture), expected);
+    assert!(!cells.is_packing_due());
+
+    // No search precedes this maintenance, so the packed sketches remain while their cells change.
+    fixture.remove_random_rows(3000, &mut generator.rng);
+    fixture.finish_maintenance();
+    fixture.append_vectors(generator.sample_clustered(3000));
+    fixture.finish_maintenance();
+    let new_rows = (ROW_COUNT as u64..).step_by(10).take(300);
+    assert_eq!(fixture.list_unfindable_rows(new_rows), [0u64; 0]);
+    fixture.assert_recall(&queries, 10, None);
+    check_selectivities(&fixture, &queries[..10]);
+
+    fixture.finish_maintenance();
+    cells.remove_slots(&Vec::from_iter(0..ROW_COUNT as u32 * 2 / 3));
+    let packed_bytes = cells.get_statistics().memory_bytes as u64;
+    assert!(cells.pack_sketches(Some));
+    assert!(cells.get_statistics().memory_bytes as u64 <= packed_bytes - PACKED_BYTES);
+}

@@ -11,10 +11,9 @@ use super::lanes::{Lanes, map_lanes};
 use super::layout::{CHUNK_LENGTH, LANE_COUNT};
 
 pub(super) const CHUNK_BYTES: usize = CHUNK_LENGTH / 8;
-/// Added to the entries of a [`SignTable`] to make them unsigned.
-pub(super) const TABLE_OFFSET: i32 = 128;
-/// The 16-bit sums of a kernel hold the entries of this many blocks.
-const MAX_SUMMED_BLOCK_COUNT: usize = 8;
+/// The entries that the even bytes of one vector's signs select in a [`SignTable`] sum to at most this
+/// magnitude, and so do those of the odd bytes. The kernels therefore add them as bytes.
+pub(super) const MAX_ENTRY_SUM: i8 = i8::MAX;
 
 /// The signs of 16 vectors in 128 dimensions: by byte, then by vector. Vectors `i` and `i + 8` share a
 /// 16-bit word.
@@ -40,15 +39,15 @@ impl SignBlock {
 }
 
 /// For the low and the high nibble of each byte of signs, the sums of four query components under the 16
-/// combinations of signs, plus `TABLE_OFFSET`.
+/// combinations of signs.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct SignTable(pub [[[u8; 16]; CHUNK_BYTES]; 2]);
+pub(super) struct SignTable(pub [[[i8; 16]; CHUNK_BYTES]; 2]);
 
 /// An instruction set. Call its methods inside [`run_kernel`], with every frame inlined.
 pub(super) trait CellSimd: Copy {
-    /// Sums the entries that each vector's signs select, for up to `MAX_SUMMED_BLOCK_COUNT` blocks.
-    fn sum_entries(self, blocks: &[SignBlock], tables: &[SignTable]) -> [i32; LANE_COUNT];
+    /// Sums the entries that each vector's signs select.
+    fn sum_entries(self, block: &SignBlock, table: &SignTable) -> [i32; LANE_COUNT];
 
     /// Returns the product of `query` with the levels in `code`, whose length is a multiple of 32.
     /// Field `f` of byte `i`, counted from the lowest `BITS` bits, is component `f * code.len() + i`.
@@ -61,11 +60,9 @@ pub(super) trait CellSimd: Copy {
     /// least the length of `blocks`.
     #[inline(always)]
     fn sum_signs(self, blocks: &[SignBlock], tables: &[SignTable]) -> [i32; LANE_COUNT] {
-        let offset = (2 * CHUNK_BYTES * blocks.len()) as i32 * TABLE_OFFSET;
-        let mut sums = [-offset; LANE_COUNT];
-        let table_runs = tables.chunks(MAX_SUMMED_BLOCK_COUNT);
-        for (blocks, tables) in blocks.chunks(MAX_SUMMED_BLOCK_COUNT).zip(table_runs) {
-            let terms = self.sum_entries(blocks, tables);
+        let mut sums = [0i32; LANE_COUNT];
+        for (block, table) in blocks.iter().zip(tables) {
+            let terms = self.sum_entries(block, table);
             sums = map_lanes(|lane| sums[lane].wrapping_add(terms[lane]));
         }
         sums
@@ -76,14 +73,16 @@ pub(super) trait CellSimd: Copy {
 pub(super) struct Portable;
 
 impl CellSimd for Portable {
-    fn sum_entries(self, blocks: &[SignBlock], tables: &[SignTable]) -> [i32; LANE_COUNT] {
+    fn sum_entries(
+        self,
+        block: &SignBlock,
+        SignTable([low, high]): &SignTable,
+    ) -> [i32; LANE_COUNT] {
         let mut sums = [0; LANE_COUNT];
-        for (block, SignTable([low, high])) in blocks.iter().zip(tables) {
-            for ((bytes, low), high) in block.0.iter().zip(low).zip(high) {
-                for (lane, sum) in sums.iter_mut().enumerate() {
-                    let byte = usize::from(bytes[SignBlock::get_column(lane)]);
-                    *sum += i32::from(low[byte & 15]) + i32::from(high[byte >> 4]);
-                }
+        for ((bytes, low), high) in block.0.iter().zip(low).zip(high) {
+            for (lane, sum) in sums.iter_mut().enumerate() {
+                let byte = usize::from(bytes[SignBlock::get_column(lane)]);
+                *sum += i32::from(low[byte & 15]) + i32::from(high[byte >> 4]);
             }
         }
         sums

@@ -3,6 +3,7 @@
 use rand::prelude::*;
 
 use super::*;
+use crate::cells::encoding::SignTables;
 use crate::kernels::Kernel;
 
 fn list_kernels() -> Vec<Kernel> {
@@ -12,11 +13,24 @@ fn list_kernels() -> Vec<Kernel> {
 #[test]
 fn sums_of_signs_equal_their_definition_also_for_the_greatest_entries() {
     let rng = &mut SmallRng::seed_from_u64(1);
-    for (block_count, min_entry) in [(1, 1), (2, 1), (6, 1), (8, 255), (9, 255), (32, 1)] {
+    for (block_count, range) in [
+        (1, -7..=7),
+        (2, -7..=7),
+        (6, -7..=7),
+        (8, 7..=7),
+        (9, -7..=-7),
+        (32, -7..=7),
+    ] {
         let mut blocks = vec![SignBlock::zeroed(); block_count];
         let mut tables = vec![SignTable::zeroed(); block_count + 1];
-        let entries: &mut [u8] = bytemuck::cast_slice_mut(&mut tables);
-        entries.fill_with(|| rng.random_range(min_entry..=255));
+        let entries: &mut [i8] = bytemuck::cast_slice_mut(&mut tables);
+        entries.fill_with(|| rng.random_range(range.clone()));
+        for SignTable([low, _]) in &mut tables {
+            // With 7 everywhere else, both sums have the magnitude `MAX_ENTRY_SUM`.
+            for entry in low[..2].as_flattened_mut() {
+                *entry += entry.signum() * (MAX_ENTRY_SUM - 7 * CHUNK_BYTES as i8);
+            }
+        }
         let mut expected = [0; LANE_COUNT];
         for (block, SignTable([low, high])) in blocks.iter_mut().zip(&tables) {
             for (lane, sum) in expected.iter_mut().enumerate() {
@@ -25,7 +39,6 @@ fn sums_of_signs_equal_their_definition_also_for_the_greatest_entries() {
                 assert_eq!(block.get_signs(lane), signs);
                 for (index, byte) in signs.map(usize::from).into_iter().enumerate() {
                     *sum += i32::from(low[index][byte % 16]) + i32::from(high[index][byte / 16]);
-                    *sum -= 2 * TABLE_OFFSET;
                 }
             }
         }
@@ -74,5 +87,39 @@ fn comparisons_exclude_equal_values_and_nan() {
     for kernel in list_kernels() {
         let actual = run_kernel!(kernel, |simd| simd.find_greater_lanes(&values, 3.0));
         assert_eq!(actual, 0b1111_1101_1111_0000, "{kernel:?}");
+    }
+}
+
+#[test]
+fn tables_of_any_vector_have_sums_that_fit_a_byte() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    for (magnitude, zero_share) in [
+        (0.0, 0.0),
+        (1e-35, 0.0),
+        (1.0, 0.0),
+        (1.0, 0.98),
+        (1e7, 0.5),
+    ] {
+        for _ in 0..100 {
+            let sample_value = |_| {
+                f32::from(!rng.random_bool(zero_share)) * magnitude * rng.random_range(-1.0..1.0)
+            };
+            let vector = Vec::from_iter((0..2 * CHUNK_LENGTH).map(sample_value));
+            for SignTable(nibbles) in SignTables::new(&vector).tables {
+                for parity in 0..2 {
+                    let tables = nibbles.as_flattened().iter().skip(parity).step_by(2);
+                    let maxima = tables.map(|entries| {
+                        entries
+                            .map(|entry| i32::from(entry).abs())
+                            .into_iter()
+                            .max()
+                    });
+                    assert!(
+                        maxima.flatten().sum::<i32>() <= MAX_ENTRY_SUM.into(),
+                        "{vector:?}"
+                    );
+                }
+            }
+        }
     }
 }

@@ -9,42 +9,36 @@ use crate::cells::lanes::Lanes;
 use crate::cells::layout::LANE_COUNT;
 use crate::kernels::x86::{Avx2, Avx512};
 
-/// Separates the sums of the vectors `i` and `i + 8`. `word_sums` has the wrapping sums of 16-bit words,
-/// and `high_sums` those of their high bytes.
+/// Adds the two halves of `sums`, each of which has a byte for each column of a `SignBlock`.
 #[inline(always)]
-fn split_sums(_: Avx2, word_sums: __m256i, high_sums: __m256i) -> [i32; LANE_COUNT] {
+fn widen_sums(_: Avx2, sums: __m256i) -> [i32; LANE_COUNT] {
+    let [even, odd]: [__m128i; 2] = must_cast(sums);
     // SAFETY: The first argument proves that the CPU has the instructions, and none takes a pointer.
     unsafe {
-        let low_sums = _mm256_sub_epi16(word_sums, _mm256_slli_epi16::<8>(high_sums));
-        let [low_first, low_second]: [__m128i; 2] = must_cast(low_sums);
-        let [high_first, high_second]: [__m128i; 2] = must_cast(high_sums);
+        let pairs = _mm256_add_epi16(_mm256_cvtepi8_epi16(even), _mm256_cvtepi8_epi16(odd));
         must_cast([
-            _mm256_cvtepu16_epi32(_mm_add_epi16(low_first, low_second)),
-            _mm256_cvtepu16_epi32(_mm_add_epi16(high_first, high_second)),
+            _mm256_madd_epi16(pairs, _mm256_set1_epi32(1)),
+            _mm256_srai_epi32::<16>(pairs),
         ])
     }
 }
 
 impl CellSimd for Avx2 {
     #[inline(always)]
-    fn sum_entries(self, blocks: &[SignBlock], tables: &[SignTable]) -> [i32; LANE_COUNT] {
+    fn sum_entries(self, block: &SignBlock, table: &SignTable) -> [i32; LANE_COUNT] {
+        let signs: &[__m256i; 8] = must_cast_ref(block);
+        let [low, high]: &[[__m256i; 8]; 2] = must_cast_ref(table);
         // SAFETY: `self` proves that the CPU has the instructions, and none takes a pointer.
         unsafe {
-            let mask = _mm256_set1_epi8(15);
-            let (mut word_sums, mut high_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-            for (block, table) in blocks.iter().zip(tables) {
-                let signs: &[__m256i; 8] = must_cast_ref(block);
-                let [low, high]: &[[__m256i; 8]; 2] = must_cast_ref(table);
-                for index in 0..signs.len() {
-                    let shifted = _mm256_srli_epi16::<4>(signs[index]);
-                    for (entries, nibbles) in [(low[index], signs[index]), (high[index], shifted)] {
-                        let values = _mm256_shuffle_epi8(entries, _mm256_and_si256(nibbles, mask));
-                        word_sums = _mm256_add_epi16(word_sums, values);
-                        high_sums = _mm256_add_epi16(high_sums, _mm256_srli_epi16::<8>(values));
-                    }
+            let (mask, mut sums) = (_mm256_set1_epi8(15), _mm256_setzero_si256());
+            for index in 0..signs.len() {
+                let shifted = _mm256_srli_epi16::<4>(signs[index]);
+                for (entries, nibbles) in [(low[index], signs[index]), (high[index], shifted)] {
+                    let values = _mm256_shuffle_epi8(entries, _mm256_and_si256(nibbles, mask));
+                    sums = _mm256_add_epi8(sums, values);
                 }
             }
-            split_sums(self, word_sums, high_sums)
+            widen_sums(self, sums)
         }
     }
 
@@ -87,29 +81,21 @@ impl CellSimd for Avx2 {
 
 impl CellSimd for Avx512 {
     #[inline(always)]
-    fn sum_entries(self, blocks: &[SignBlock], tables: &[SignTable]) -> [i32; LANE_COUNT] {
+    fn sum_entries(self, block: &SignBlock, table: &SignTable) -> [i32; LANE_COUNT] {
+        let signs: &[__m512i; 4] = must_cast_ref(block);
+        let [low, high]: &[[__m512i; 4]; 2] = must_cast_ref(table);
         // SAFETY: `self` proves that the CPU has the instructions, and none takes a pointer.
         unsafe {
-            let mask = _mm512_set1_epi8(15);
-            let (mut word_sums, mut high_sums) = (_mm512_setzero_si512(), _mm512_setzero_si512());
-            for (block, table) in blocks.iter().zip(tables) {
-                let signs: &[__m512i; 4] = must_cast_ref(block);
-                let [low, high]: &[[__m512i; 4]; 2] = must_cast_ref(table);
-                for index in 0..signs.len() {
-                    let shifted = _mm512_srli_epi16::<4>(signs[index]);
-                    for (entries, nibbles) in [(low[index], signs[index]), (high[index], shifted)] {
-                        let values = _mm512_shuffle_epi8(entries, _mm512_and_si512(nibbles, mask));
-                        word_sums = _mm512_add_epi16(word_sums, values);
-                        high_sums = _mm512_add_epi16(high_sums, _mm512_srli_epi16::<8>(values));
-                    }
+            let (mask, mut sums) = (_mm512_set1_epi8(15), _mm512_setzero_si512());
+            for index in 0..signs.len() {
+                let shifted = _mm512_srli_epi16::<4>(signs[index]);
+                for (entries, nibbles) in [(low[index], signs[index]), (high[index], shifted)] {
+                    let values = _mm512_shuffle_epi8(entries, _mm512_and_si512(nibbles, mask));
+                    sums = _mm512_add_epi8(sums, values);
                 }
             }
-            let [words, highs]: [[__m256i; 2]; 2] = must_cast([word_sums, high_sums]);
-            split_sums(
-                self.avx2,
-                _mm256_add_epi16(words[0], words[1]),
-                _mm256_add_epi16(highs[0], highs[1]),
-            )
+            let [first, second]: [__m256i; 2] = must_cast(sums);
+            widen_sums(self.avx2, _mm256_add_epi8(first, second))
         }
     }
 

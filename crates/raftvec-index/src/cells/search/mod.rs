@@ -1,37 +1,33 @@
-//! One search. It ranks the cells, scans them in rounds, and passes rows through three stages: sketch, code
+//! One search. It scans the cells, the nearest first, and passes rows through three stages: sketch, code
 //! and original. A row reaches the next stage if its error bound does not exclude it from the results.
 
 mod query;
 mod ranking;
-mod rare_rows;
-mod routing;
 mod scan;
 mod selection;
-mod stopping;
 mod supplement;
 mod visit;
 
 use query::EncodedQuery;
 use ranking::Ranking;
-use rare_rows::find_required_threshold;
-use routing::CellEstimates;
 use scan::Scan;
 use selection::Selection;
-use stopping::StoppingRule;
 pub use supplement::GraphResults;
-use supplement::{FIRST_ROUND_ROW_COUNT, MIN_UNLINKED_SHARE};
+use supplement::select_routed_cells;
+use visit::{Visit, list_visits};
 
 use super::cell::{Cell, CellKind, iter_positions};
 use super::directory::Directory;
 use super::frame::Frame;
 use super::layout::{LANE_COUNT, Layout};
 use super::locations::Locations;
+use super::packing::Packer;
 use crate::config::ResultCount;
 use crate::metric::{ExactSearch, Neighbor};
 use crate::row_source::{RowSource, SearchError};
 
 /// A scan checks for a cancellation after this many cells.
-const CELLS_PER_STEP: usize = 64;
+const CELLS_PER_STEP: usize = 128;
 
 /// The arguments of a search.
 #[derive(Clone, Copy)]
@@ -58,7 +54,7 @@ pub struct SearchCost {
     pub cell_count: usize,
     /// Sketches, including the unused lanes of their batches.
     pub sketch_count: usize,
-    /// The rows of the scanned cells, if `candidate_slots` selects among them.
+    /// Slots that were looked up in `candidate_slots`, or located.
     pub tested_count: usize,
     /// Codes.
     pub code_count: usize,
@@ -82,6 +78,7 @@ pub(super) struct SearchedTable<'a> {
     pub frame: &'a Frame,
     pub directory: &'a Directory,
     pub locations: &'a Locations,
+    pub packer: &'a Packer,
 }
 
 /// Compares original vectors.
@@ -140,20 +137,6 @@ fn check_cancellation(rows: &impl RowSource) -> Result<(), SearchError> {
     }
 }
 
-fn scan_round(
-    scan: &mut Scan,
-    round: &[(usize, f32)],
-    ranking: &mut Ranking,
-    rows: &impl RowSource,
-) -> Result<(), SearchError> {
-    for cells in round.chunks(CELLS_PER_STEP) {
-        check_cancellation(rows)?;
-        scan.visit_cells(cells, ranking);
-    }
-    ranking.refine_promising_rows(&scan.visits);
-    Ok(())
-}
-
 impl SearchedTable<'_> {
     pub fn search(
         self,
@@ -176,7 +159,7 @@ impl SearchedTable<'_> {
             reranker.read_rows(graph.rows.to_vec())?;
         }
         let list_rows = |(index, cell): (usize, &Cell)| {
-            let positions = selection.select_positions(self.layout, index, cell);
+            let positions = selection.select_positions(index, cell);
             let slots = iter_positions(&positions).map(|at| *cell.get_slot(self.layout, at));
             let new_slots = slots.filter(|slot| known_slots.binary_search(slot).is_err());
             Vec::from_iter(new_slots.filter_map(request.find_row))
@@ -194,7 +177,13 @@ impl SearchedTable<'_> {
             for cell in self.iter_unrouted_cells(CellKind::Exact) {
                 reranker.read_rows(list_rows(cell))?;
             }
-            cost = self.scan_cells(&query, &selection, request, &mut ranking, rows)?;
+            let cell_indexes = self.select_cells(&query, &selection, request, &ranking);
+            let visits = list_visits(self.directory, &query, &cell_indexes);
+            cost.centroid_count = request
+                .graph_results
+                .map_or(0, |_| LANE_COUNT * self.directory.groups.len());
+            cost.tested_count = selection.get_located_count();
+            self.scan_cells(&query, &selection, &visits, &mut ranking, rows, &mut cost)?;
             reranker.read_candidates(&query, &mut ranking)?;
             // Rows were excluded by an estimate of the k-th score. If that was too high, as it is if
             // many rows have wide error bounds, the exact score replaces it (journal 1920).
@@ -202,7 +191,7 @@ impl SearchedTable<'_> {
             if ranking.get_kth_score() > kth_score {
                 let mut ranking = Ranking::new(&query, k, request.find_row, known_slots);
                 ranking.fix_kth_score(kth_score);
-                self.scan_cells(&query, &selection, request, &mut ranking, rows)?;
+                self.scan_cells(&query, &selection, &visits, &mut ranking, rows, &mut cost)?;
                 reranker.read_new_rows(ranking.list_rows_above(kth_score))?;
             }
         } else {
@@ -223,77 +212,55 @@ impl SearchedTable<'_> {
         cells.filter(move |(_, cell)| cell.header.kind == kind)
     }
 
+    /// No statistic of a cell bounds all its rows, so only a graph lets a search skip a cell that has a
+    /// selected row (journal 1803).
+    fn select_cells(
+        &self,
+        query: &EncodedQuery,
+        selection: &Selection,
+        request: &CellQuery,
+        ranking: &Ranking,
+    ) -> Vec<usize> {
+        let mut indexes = if request.graph_results.is_some() {
+            let target_score = ranking.find_score_at(request.count.effective_k);
+            select_routed_cells(self.directory, query, target_score)
+        } else {
+            self.directory.list_routed_cells()
+        };
+        indexes.extend(
+            self.iter_unrouted_cells(CellKind::Overflow)
+                .map(|(index, _)| index),
+        );
+        indexes.retain(|&index| selection.may_select_row(index));
+        indexes
+    }
+
+    /// Passes the rows of `visits` to `ranking`, and adds what it reads to `cost`.
     fn scan_cells(
         self,
         query: &EncodedQuery,
         selection: &Selection,
-        request: &CellQuery,
+        visits: &[Visit],
         ranking: &mut Ranking,
         rows: &impl RowSource,
-    ) -> Result<SearchCost, SearchError> {
-        let mut estimates = CellEstimates::new(self.directory, query, selection);
-        let effective_k = request.count.effective_k.clamp(1, ranking.get_k());
-        let mut rule = StoppingRule::new(effective_k, selection.get_selectivity());
-        let mut graph_results = request.graph_results;
-        if graph_results.is_some() {
-            rule.first_round_size =
-                Some(FIRST_ROUND_ROW_COUNT as f32 * selection.get_selectivity());
+        cost: &mut SearchCost,
+    ) -> Result<(), SearchError> {
+        let packed = self.packer.get_sketches();
+        let mut scan = Scan::new(query, selection, &packed, visits);
+        for start in (0..visits.len()).step_by(CELLS_PER_STEP) {
+            check_cancellation(rows)?;
+            scan.scan_visits(start..visits.len().min(start + CELLS_PER_STEP), ranking);
+            ranking.refine_promising_rows(visits);
         }
-        let mut scan = Scan::new(
-            self.directory,
-            query,
-            selection,
-            estimates.min_squared_radius,
-        );
-        let overflow_cells = self.iter_unrouted_cells(CellKind::Overflow);
-        let mut overflow_indexes = Vec::from_iter(overflow_cells.map(|(index, _)| index));
-        loop {
-            let mut round = rule.plan_round(&mut estimates, &scan.visits, ranking);
-            if scan.visits.is_empty() {
-                round.extend(estimates.take_wide_cells(self.directory));
-            }
-            // After the nearest cells, whose rows exclude most of these.
-            round.extend(overflow_indexes.drain(..).map(|index| (index, 0.0)));
-            if round.is_empty() {
-                break;
-            }
-            scan_round(&mut scan, &round, ranking, rows)?;
-            if request.graph_results.is_none() {
-                break;
-            }
-            if let Some(graph) = graph_results.take() {
-                rule.unlinked_share = graph.unlinked.map_or(0.0, |unlinked| {
-                    unlinked.estimate_local_share(
-                        self.layout,
-                        &scan.visits,
-                        ranking.get_k(),
-                        ranking.iter_best_slots(),
-                    )
-                });
-                if rule.unlinked_share < MIN_UNLINKED_SHARE {
-                    break;
-                }
-            }
+        ranking.refine_deferred_rows(visits);
+        // A graph's supplement reads too few cells to gain from their order.
+        if cost.centroid_count == 0 {
+            self.packer.record_unpacked_batches(scan.unpacked_count);
         }
-        let last_round = if request.graph_results.is_some() {
-            let threshold = find_required_threshold(query, &scan.visits);
-            estimates.take_cells_under(threshold, ranking.get_score_at(effective_k))
-        } else {
-            // No statistic of a cell bounds all its rows, so only a graph lets a search skip cells
-            // (journal 1803).
-            estimates.take_remaining_cells()
-        };
-        scan_round(&mut scan, &last_round, ranking, rows)?;
-        ranking.refine_deferred_rows(&scan.visits);
-        Ok(SearchCost {
-            centroid_count: LANE_COUNT * self.directory.groups.len(),
-            cell_count: scan.visits.len(),
-            sketch_count: scan.sketch_count,
-            tested_count: request.candidate_slots.map_or(0, |_| {
-                scan.visits.iter().map(|visit| visit.cell.row_count).sum()
-            }),
-            code_count: ranking.code_count,
-            original_count: 0,
-        })
+        cost.cell_count += visits.len();
+        cost.sketch_count += LANE_COUNT * scan.batch_count;
+        cost.tested_count += scan.tested_count;
+        cost.code_count += ranking.code_count;
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use crate::cells::cell::Cell;
 use crate::cells::encoding::{ByteVector, SignTables};
 use crate::cells::frame::{Frame, ScoreConversion};
 
-use crate::cells::lanes::{TINY, select_max};
+use crate::cells::lanes::TINY;
 use crate::cells::layout::Layout;
 use crate::metric::Metric;
 
@@ -30,22 +30,20 @@ const SHARED_ROUNDING_ERROR: f32 = 1.0 / 8.0;
 const FLOAT_ERROR: f32 = 5e-7;
 /// The squared norm of a shorter residual underflows, so its scale is 0.
 const MIN_RESIDUAL_NORM: f32 = 1e-15;
-/// The squared mean of the magnitude of a unit Gaussian.
-const SIGN_GAIN: f32 = std::f32::consts::FRAC_2_PI;
 
 pub(super) struct EncodedQuery {
     pub layout: Layout,
     /// In the table's frame. With `Dot`, it has unit length and is not centered.
     pub values: Vec<f32>,
     pub conversion: ScoreConversion,
-    /// With `Dot`, the zero vector in the table's frame, if that can represent it.
-    origin: Option<Vec<f32>>,
     pub tables: SignTables,
     pub bytes: ByteVector,
     /// The bound of a sketch's estimate, per unit of its scale and of the vector that it is multiplied with.
     sketch_error: f32,
     /// Likewise for a code.
     code_error: f32,
+    /// The bound of the rounding of `tables`, per unit of a sketch's scale.
+    table_error: f32,
 }
 
 /// The bound of an estimate is its error times the row's scale, plus `constant`.
@@ -60,40 +58,20 @@ impl EncodedQuery {
     /// Returns `None` if estimates could overflow.
     pub fn new(layout: Layout, frame: &Frame, vector: &[f32], k: usize) -> Option<Self> {
         let (values, conversion) = frame.transform_query(layout, vector)?;
-        // The variance is that of the signs' error, plus that of the dimensions without a sign.
-        let share = layout.get_sign_count() as f32 / layout.dimension as f32;
-        let sketch_variance = share * (1.0 - SIGN_GAIN * share);
         let factor = (MIN_REGULAR_DIMENSION / layout.unpadded_dimension as f32).sqrt();
         let bound_width = (BOUND_WIDTH + EXTRA_BOUND_WIDTH / (k as f32).sqrt())
             * factor.clamp(1.0, MAX_BOUND_FACTOR);
+        let tables = SignTables::new(&values);
         Some(Self {
             layout,
-            origin: (layout.metric == Metric::Dot)
-                .then(|| frame.transform_row(layout, &vec![0.0; vector.len()]))
-                .flatten(),
-            tables: SignTables::new(&values),
+            table_error: bound_width * tables.compute_rounding_error(layout.get_sign_count()),
+            tables,
             bytes: ByteVector::new(layout, &values),
             values,
             conversion,
-            sketch_error: bound_width * sketch_variance.sqrt(),
+            sketch_error: bound_width * layout.get_sketch_error(),
             code_error: bound_width * layout.row_quantizer.get_product_error(),
         })
-    }
-
-    /// Returns the query's squared distance from a row of `cell` with `score`, over the cell's squared
-    /// radius. With `Dot`, both count as having the root mean square norm of the cell's rows.
-    pub fn compute_distance_ratio(&self, cell: &Cell, score: f32) -> f32 {
-        let squared_radius = cell.header.squared_radius;
-        let squared_distance = match (self.layout.metric, &self.origin) {
-            (Metric::Dot, Some(origin)) => {
-                let squared_norm = cell.centroid.compute_squared_distance(origin);
-                let row_norm = (squared_norm + squared_radius).sqrt();
-                2.0 * row_norm * (row_norm - (score - self.conversion.convert_sort_key(0.0)))
-            }
-            (Metric::Dot, None) => f32::INFINITY,
-            _ => -2.0 * score,
-        };
-        squared_distance / (squared_radius + TINY)
     }
 
     /// `centroid_score` is exact, and `squared_centroid_norm` is also that of `cell`.
@@ -119,40 +97,23 @@ impl EncodedQuery {
             _ => squared_factor,
         };
         let is_distant = squared_distance > MIN_DISTANT_RATIO.powi(2) * squared_radius;
-        let factor = squared_factor.sqrt()
-            * if is_distant {
-                DISTANT_BOUND_FACTOR
-            } else {
-                1.0
-            };
+        let distant_factor = if is_distant {
+            DISTANT_BOUND_FACTOR
+        } else {
+            1.0
+        };
+        let factor = squared_factor.sqrt() * distant_factor;
+        let sketch_errors = [
+            self.sketch_error * factor,
+            self.table_error * distant_factor,
+        ];
         let rounding_error = SHARED_ROUNDING_ERROR
             * self.layout.dimension as f32
             * (self.bytes.step * cell.centroid.scale);
         CellErrors {
-            sketch: self.sketch_error * factor,
+            sketch: (sketch_errors[0].powi(2) + sketch_errors[1].powi(2)).sqrt(),
             code: self.code_error * factor,
             constant: rounding_error + FLOAT_ERROR * magnitude + MIN_RESIDUAL_NORM * factor + TINY,
-        }
-    }
-}
-
-/// Returns the squared norm of the query's component in the directions in which a cell's rows vary.
-/// `mean` is the cell's mean score. Multiplied by `squared_radius`, the result is the squared *spread*
-/// of the cell's scores.
-#[inline(always)]
-pub(super) fn compute_spread_weight(metric: Metric, mean: f32, squared_radius: f32) -> f32 {
-    let squared_distance = select_max(-2.0 * mean - squared_radius, 0.0);
-    match metric {
-        Metric::Dot => 1.0,
-        Metric::Euclidean => squared_distance,
-        Metric::Cosine => {
-            // Rows vary at right angles to the centroid, whose squared norm is 1 - `squared_radius`.
-            let inverse_norm =
-                1.0 + squared_radius * (1.0 + squared_radius * (1.0 + squared_radius));
-            select_max(
-                1.0 - (1.0 + mean) * (1.0 + mean).abs() * inverse_norm,
-                0.5 * squared_distance,
-            )
         }
     }
 }

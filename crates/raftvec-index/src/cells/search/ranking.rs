@@ -2,7 +2,7 @@
 
 use super::query::EncodedQuery;
 use super::visit::Visit;
-use crate::cells::blob::prefetch_values;
+use crate::cells::blob::{prefetch_line, prefetch_values};
 use crate::cells::encoding::split_code;
 use crate::cells::kernels::{CellSimd, run_kernel};
 use crate::kernels::Kernel;
@@ -15,7 +15,8 @@ const EXTRA_PROMISING_COUNT: usize = 32;
 /// refined in the order of the scan, which reads the codes sequentially while their cells are cached.
 const MAX_DEFERRED_COUNT: usize = 4096;
 const MAX_DEFERRED_COUNT_PER_RESULT: usize = 32;
-const PREFETCH_DISTANCE: usize = 12;
+/// The codes that are loaded together.
+const CODES_PER_STEP: usize = 64;
 
 /// A row with the estimate from its sketch.
 #[derive(Clone, Copy)]
@@ -38,11 +39,11 @@ struct RefinedRow {
 }
 
 /// The greatest scores so far, in descending order, and the minimum where there is none yet.
-pub(super) struct TopScores(pub Vec<f32>);
+struct TopScores(Vec<f32>);
 
 impl TopScores {
     /// `length` is positive.
-    pub fn new(length: usize) -> Self {
+    fn new(length: usize) -> Self {
         Self(vec![f32::MIN; length])
     }
 
@@ -52,7 +53,7 @@ impl TopScores {
     }
 
     #[inline(always)]
-    pub fn insert_score(&mut self, score: f32) {
+    fn insert_score(&mut self, score: f32) {
         if score > self.get_lowest() {
             let (rank, last) = (
                 self.0.partition_point(|&other| other >= score),
@@ -72,7 +73,7 @@ pub(super) struct Ranking<'a> {
     /// The `k` greatest scores of accepted refined rows.
     best_scores: TopScores,
     /// Likewise for the estimates from their sketches.
-    pub best_estimates: TopScores,
+    best_estimates: TopScores,
     /// The lowest of `best_scores`.
     kth_score: f32,
     /// Set if `kth_score` is exact, and no estimate changes it.
@@ -82,9 +83,6 @@ pub(super) struct Ranking<'a> {
     /// Candidates for which only the bound did. The k-th score will exclude most of them.
     deferred: Vec<Candidate>,
     refined: Vec<RefinedRow>,
-    /// The calls of `find_row`, and those that returned a row.
-    tested_count: usize,
-    accepted_count: usize,
     pub code_count: usize,
 }
 
@@ -107,8 +105,6 @@ impl<'a> Ranking<'a> {
             promising: Vec::with_capacity(512),
             deferred: Vec::with_capacity(512),
             refined: Vec::with_capacity(128),
-            tested_count: 0,
-            accepted_count: 0,
             code_count: 0,
         }
     }
@@ -127,17 +123,11 @@ impl<'a> Ranking<'a> {
         (self.kth_score, self.is_kth_score_fixed) = (score, true);
     }
 
-    /// Iterates over the known slots, and the others that are among the best `k` so far.
-    pub fn iter_best_slots(&self) -> impl Iterator<Item = u32> {
-        let best = self.refined.iter().filter(|row| self.is_best(row));
-        (best.map(|row| row.slot)).chain(self.known_slots.iter().copied())
-    }
-
     fn is_best(&self, row: &RefinedRow) -> bool {
         row.row.is_some() && row.score >= self.kth_score
     }
 
-    pub fn get_k(&self) -> usize {
+    fn get_k(&self) -> usize {
         self.best_scores.0.len()
     }
 
@@ -147,9 +137,10 @@ impl<'a> Ranking<'a> {
         self.kth_score
     }
 
-    /// Likewise for the score with `rank`, from 1 to `k`.
-    pub fn get_score_at(&self, rank: usize) -> f32 {
-        self.best_scores.0[rank - 1]
+    /// Returns the score with `rank`, counted from 1, or the lowest if there are fewer.
+    pub fn find_score_at(&self, rank: usize) -> Option<f32> {
+        let scores = self.best_scores.0.iter().take(rank.max(1));
+        scores.copied().rfind(|&score| score > f32::MIN)
     }
 
     /// Returns the score that the bound from a sketch must exceed. The rows of a tight cluster share their
@@ -157,14 +148,6 @@ impl<'a> Ranking<'a> {
     #[inline(always)]
     pub fn get_sketch_limit(&self) -> f32 {
         self.kth_score.min(self.best_estimates.get_lowest())
-    }
-
-    /// Returns the share of the best rows that `find_row` has accepted.
-    pub fn get_accepted_share(&self) -> f32 {
-        match self.tested_count {
-            0 => 1.0,
-            count => self.accepted_count as f32 / count as f32,
-        }
     }
 
     #[inline(always)]
@@ -176,7 +159,7 @@ impl<'a> Ranking<'a> {
         }
     }
 
-    /// Refines candidates if there are many. Call it after each cell.
+    /// Refines candidates if there are many. Call it after each run of batches.
     pub fn limit_candidates(&mut self, visits: &[Visit]) {
         if self.promising.len() > 2 * self.get_k() + EXTRA_PROMISING_COUNT {
             self.refine_promising_rows(visits);
@@ -220,27 +203,41 @@ impl<'a> Ranking<'a> {
 
     fn refine_rows(&mut self, visits: &[Visit], candidates: &[Candidate]) {
         self.code_count += candidates.len();
-        run_kernel!(Kernel::get_fastest(), |simd| self
-            .read_codes(simd, visits, candidates));
+        let mut rows = Vec::with_capacity(CODES_PER_STEP);
+        for candidates in candidates.chunks(CODES_PER_STEP) {
+            run_kernel!(Kernel::get_fastest(), |simd| self
+                .read_codes(simd, visits, candidates, &mut rows));
+            rows.iter().for_each(|&(slot, ..)| prefetch_line(slot));
+            // The best rows raise the scores that the others must exceed for a call of `find_row`.
+            rows.sort_unstable_by(|a, b| b.1.score.total_cmp(&a.1.score));
+            for (&slot, row, sketch_estimate) in rows.drain(..) {
+                self.add_refined_row(RefinedRow { slot, ..row }, sketch_estimate);
+            }
+        }
     }
 
+    /// Appends the slot, the scores and the sketch's estimate of each row that its code does not exclude.
     #[inline(always)]
-    fn read_codes(&mut self, simd: impl CellSimd, visits: &[Visit], candidates: &[Candidate]) {
-        let (query, layout) = (self.query, self.query.layout);
-        let find_code = |candidate: &Candidate| {
+    fn read_codes<'c>(
+        &self,
+        simd: impl CellSimd,
+        visits: &[Visit<'c>],
+        candidates: &[Candidate],
+        rows: &mut Vec<(&'c u32, RefinedRow, f32)>,
+    ) {
+        let (query, layout, mut codes) = (self.query, self.query.layout, [&[][..]; CODES_PER_STEP]);
+        for (code, candidate) in codes.iter_mut().zip(candidates) {
             let cell = visits[candidate.visit_index as usize].cell;
             let (block, offset) = cell.locate_position(candidate.position as usize);
-            block.get_code(layout, offset)
-        };
-        for candidate in candidates.iter().take(PREFETCH_DISTANCE) {
-            prefetch_values(find_code(candidate));
+            *code = block.get_code(layout, offset);
         }
-        for (index, candidate) in candidates.iter().enumerate() {
-            if let Some(later) = candidates.get(index + PREFETCH_DISTANCE) {
-                prefetch_values(find_code(later));
-            }
+        // Almost every code is a TLB miss, and those overlap only in so short a loop.
+        let codes = &codes[..candidates.len()];
+        codes.iter().for_each(|code| prefetch_line(code.as_ptr()));
+        codes.iter().for_each(|code| prefetch_values(code));
+        for (code, candidate) in codes.iter().zip(candidates) {
             let visit = &visits[candidate.visit_index as usize];
-            let (scale, bias, levels) = split_code(find_code(candidate));
+            let (scale, bias, levels) = split_code(code);
             let estimate =
                 visit.centroid_score + bias + scale * query.bytes.multiply_levels(simd, levels);
             let error = scale * visit.errors.code + visit.errors.constant;
@@ -248,13 +245,17 @@ impl<'a> Ranking<'a> {
                 || candidate.estimate > self.best_estimates.get_lowest()
             {
                 let row = RefinedRow {
-                    slot: *visit.cell.get_slot(layout, candidate.position as usize),
+                    slot: 0,
                     row: None,
                     score: estimate - 0.5 * error,
                     estimate,
                     upper_bound: estimate + error,
                 };
-                self.add_refined_row(row, candidate.estimate);
+                rows.push((
+                    visit.cell.get_slot(layout, candidate.position as usize),
+                    row,
+                    candidate.estimate,
+                ));
             }
         }
     }
@@ -266,12 +267,10 @@ impl<'a> Ranking<'a> {
         let is_among_best =
             refined.score > self.kth_score || sketch_estimate > self.best_estimates.get_lowest();
         if is_among_best && !self.is_kth_score_fixed {
-            self.tested_count += 1;
             refined.row = (self.find_row)(refined.slot);
             if refined.row.is_none() {
                 return;
             }
-            self.accepted_count += 1;
             self.best_scores.insert_score(refined.score);
             self.best_estimates.insert_score(sketch_estimate);
             self.kth_score = self.best_scores.get_lowest();

@@ -1,182 +1,265 @@
 //! Reads the sketches of cells.
+//!
+//! Cache and TLB misses limit a scan, so each loop here is short enough for many of them to overlap, and
+//! the one over the sketches has no branch that depends on their content (journal 1921).
+
+use bytemuck::must_cast;
 
 use super::query::EncodedQuery;
 use super::ranking::{Candidate, Ranking};
 use super::selection::Selection;
 use super::visit::Visit;
-use crate::cells::blob::{AlignedLine, prefetch_values};
+use crate::cells::blob::{AlignedLine, prefetch_line, prefetch_pages, prefetch_values};
 use crate::cells::block::split_batch;
-use crate::cells::cell::{BLOCK_STARTS, CellKind};
-use crate::cells::directory::Directory;
+use crate::cells::cell::BLOCK_STARTS;
 use crate::cells::encoding::decode_factors;
-use crate::cells::kernels::{CellSimd, run_kernel, vectorize};
-use crate::cells::lanes::{map_lanes, reduce_max, select_lanes, select_max};
+use crate::cells::kernels::{CellSimd, run_kernel};
+use crate::cells::lanes::{Lanes, map_lanes};
 use crate::cells::layout::LANE_COUNT;
-use crate::kernels::{Kernel, iter_set_bits, prefetch_line};
+use crate::cells::packing::PackedSketches;
+use crate::kernels::{Kernel, iter_set_bits};
 
 /// How far ahead sketches are prefetched.
-const PREFETCH_LINE_COUNT: usize = 100;
-/// How far ahead centroids are prefetched.
-const PREFETCH_CELL_COUNT: usize = 4;
+const PREFETCH_LINE_COUNT: usize = 160;
+/// A *run* of batches is compared with one limit. Runs double from the first length to the second, because
+/// the limit rises ever more slowly.
+const MIN_RUN_LENGTH: usize = 4;
+const MAX_RUN_LENGTH: usize = 96;
 
-/// The sketches of up to `LANE_COUNT` rows, of which at least one is selected.
+/// The sketches of up to `LANE_COUNT` rows.
 struct Batch<'a> {
     lines: &'a [AlignedLine],
-    first_position: u32,
+    visit_index: u32,
+    first_position: u16,
     /// The selected lanes.
-    mask: u32,
+    mask: u16,
 }
 
 pub(super) struct Scan<'a> {
-    directory: &'a Directory,
     query: &'a EncodedQuery,
     selection: &'a Selection<'a>,
-    /// A cell with a lower squared radius holds near duplicates.
-    min_squared_radius: f32,
-    pub visits: Vec<Visit<'a>>,
-    pub sketch_count: usize,
-    /// Those of the current step, and the end of each of its cells among them.
+    packed: &'a PackedSketches,
+    visits: &'a [Visit<'a>],
+    /// Those of the current call.
     batches: Vec<Batch<'a>>,
-    batch_ends: Vec<usize>,
+    /// For each batch of the current run.
+    upper_bounds: Vec<Lanes>,
+    /// The index in the run of each batch with lanes that their bounds do not exclude, and those lanes.
+    matches: Vec<(u16, u16)>,
+    pub batch_count: usize,
+    /// The batches that packing could have made cheaper.
+    pub unpacked_count: usize,
+    /// The rows whose slots were looked up in the selection.
+    pub tested_count: usize,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(
-        directory: &'a Directory,
         query: &'a EncodedQuery,
         selection: &'a Selection<'a>,
-        min_squared_radius: f32,
+        packed: &'a PackedSketches,
+        visits: &'a [Visit<'a>],
     ) -> Self {
         Self {
-            directory,
             query,
             selection,
-            min_squared_radius,
-            visits: Vec::new(),
-            sketch_count: 0,
+            packed,
+            visits,
             batches: Vec::new(),
-            batch_ends: Vec::new(),
+            upper_bounds: Vec::new(),
+            matches: Vec::new(),
+            batch_count: 0,
+            unpacked_count: 0,
+            tested_count: 0,
         }
     }
 
-    /// Scans `cells`, each an index with its expected number of selected rows.
-    pub fn visit_cells(&mut self, cells: &[(usize, f32)], ranking: &mut Ranking) {
-        let (first_visit, mut start) = (self.visits.len(), 0);
-        vectorize!(self.list_batches(cells));
+    /// Offers the rows of the visits with `visit_indexes` that could be results to `ranking`.
+    pub fn scan_visits(&mut self, visit_indexes: std::ops::Range<usize>, ranking: &mut Ranking) {
+        self.list_batches(visit_indexes);
         for batch in self.batches.iter().take(self.get_prefetch_distance()) {
             prefetch_values(batch.lines);
         }
-        for index in 0..cells.len() {
-            let (visit_index, end) = (first_visit + index, self.batch_ends[index]);
-            self.visits[visit_index].best_estimate = run_kernel!(Kernel::get_fastest(), |simd| {
+        let mut start = 0;
+        while start < self.batches.len() {
+            let length = self.batch_count.clamp(MIN_RUN_LENGTH, MAX_RUN_LENGTH);
+            let run = start..self.batches.len().min(start + length);
+            (start, self.batch_count) = (run.end, self.batch_count + run.len());
+            self.upper_bounds.resize(run.len(), Lanes::default());
+            run_kernel!(Kernel::get_fastest(), |simd| {
                 // A constant lets the compiler unroll the common layouts.
                 match self.query.layout.sketch_chunk_count {
-                    1 => self.scan_batches(simd, 1, visit_index, start..end, ranking),
-                    2 => self.scan_batches(simd, 2, visit_index, start..end, ranking),
-                    count => self.scan_batches(simd, count, visit_index, start..end, ranking),
+                    1 => self.bound_scores(simd, 1, run.start),
+                    2 => self.bound_scores(simd, 2, run.start),
+                    count => self.bound_scores(simd, count, run.start),
                 }
+                self.find_matches(simd, run.start, ranking.get_sketch_limit());
             });
-            ranking.limit_candidates(&self.visits);
-            start = end;
+            self.test_slots(run.start);
+            self.add_candidates(run.start, ranking);
+            ranking.limit_candidates(self.visits);
         }
-        self.sketch_count += LANE_COUNT * self.batches.len();
     }
 
     fn get_prefetch_distance(&self) -> usize {
         PREFETCH_LINE_COUNT.div_ceil(self.query.layout.get_batch_line_count())
     }
 
-    /// Adds a visit for each of `cells`, and sets `batches` to theirs.
-    #[inline(always)]
-    fn list_batches(&mut self, cells: &[(usize, f32)]) {
-        let (directory, selection, layout) = (self.directory, self.selection, self.query.layout);
-        self.batches.clear();
-        self.batch_ends.clear();
-        for &(index, _) in cells {
-            prefetch_values(std::slice::from_ref(directory.get_cell(index)));
+    fn list_batches(&mut self, visit_indexes: std::ops::Range<usize>) {
+        let (layout, visits) = (self.query.layout, &self.visits[visit_indexes.clone()]);
+        let [mut sketches, mut scattered] = [(); 2].map(|()| Vec::with_capacity(2 * visits.len()));
+        // In a large table, they have left the cache since the visits were listed.
+        for visit in visits {
+            prefetch_values(std::slice::from_ref(visit.cell));
         }
-        let prefetch_cell = |&(index, _): &(usize, f32)| {
-            let cell = directory.get_cell(index);
-            prefetch_values(cell.centroid.get_components());
-            selection.prefetch_cell(layout, index, cell);
-        };
-        (cells.iter().take(PREFETCH_CELL_COUNT)).for_each(prefetch_cell);
-        for (rank, &(index, expected_count)) in cells.iter().enumerate() {
-            cells.get(rank + PREFETCH_CELL_COUNT).map(prefetch_cell);
-            let cell = directory.get_cell(index);
-            let (masks, mut match_count) = (selection.select_positions(layout, index, cell), 0);
-            for (block, start) in cell.blocks.iter().zip(BLOCK_STARTS) {
-                let masks = &masks[start / LANE_COUNT..][..block.row_count.div_ceil(LANE_COUNT)];
-                for (batch_index, &mask) in masks.iter().enumerate() {
-                    if mask != 0 {
-                        match_count += mask.count_ones();
-                        self.batches.push(Batch {
-                            lines: block.get_batch(layout, batch_index),
-                            first_position: (start + batch_index * LANE_COUNT) as u32,
-                            mask: mask.into(),
-                        });
-                    }
+        let mut batch_count = 0;
+        for visit in visits {
+            for (block_index, block) in visit.cell.blocks.iter().enumerate() {
+                let packed = self
+                    .packed
+                    .find_sketches(visit.cell_index, block_index, block);
+                let lines = packed.unwrap_or_else(|| block.get_sketches(layout));
+                if packed.is_none() {
+                    self.unpacked_count += block.get_batch_count();
+                    scattered.push(lines);
+                }
+                batch_count += block.get_batch_count();
+                sketches.push(lines);
+            }
+        }
+        scattered.into_iter().for_each(prefetch_pages);
+        self.batches.clear();
+        self.batches.reserve(batch_count);
+        let line_count = layout.get_batch_line_count();
+        for ((visit, sketches), visit_index) in visits
+            .iter()
+            .zip(sketches.as_chunks::<2>().0)
+            .zip(visit_indexes)
+        {
+            let masks = self
+                .selection
+                .select_positions(visit.cell_index, visit.cell);
+            for ((block, lines), start) in visit.cell.blocks.iter().zip(sketches).zip(BLOCK_STARTS)
+            {
+                let masks = &masks[start / LANE_COUNT..][..block.get_batch_count()];
+                let create_batch = |index: usize| Batch {
+                    lines: &lines[index * line_count..][..line_count],
+                    visit_index: visit_index as u32,
+                    first_position: (start + index * LANE_COUNT) as u16,
+                    mask: masks[index],
+                };
+                if let Selection::Located { .. } = self.selection {
+                    let used =
+                        (masks.iter()).rfold(0, |used, &mask| used << 1 | u32::from(mask != 0));
+                    self.batches.extend(iter_set_bits(used).map(create_batch));
+                } else {
+                    self.batches.extend((0..masks.len()).map(create_batch));
                 }
             }
-            self.batch_ends.push(self.batches.len());
-            let is_routed = cell.header.kind == CellKind::Routed;
-            let squared_norms = &directory.groups[index / LANE_COUNT].squared_norms;
-            let squared_norm = f32::from(is_routed) * squared_norms[index % LANE_COUNT];
-            self.visits.push(Visit {
-                expected_count,
-                match_count,
-                is_typical: is_routed && cell.header.squared_radius >= self.min_squared_radius,
-                ..Visit::new(self.query, cell, squared_norm)
-            });
         }
     }
 
-    /// Offers the rows of one visit that could be results to `ranking`. Returns the best estimate.
+    /// Sets `upper_bounds` to those of the batches from `start` on.
     #[inline(always)]
-    fn scan_batches(
-        &self,
-        simd: impl CellSimd,
-        chunk_count: usize,
-        visit_index: usize,
-        batch_indexes: std::ops::Range<usize>,
-        ranking: &mut Ranking,
-    ) -> f32 {
-        let (visit, limit) = (&self.visits[visit_index], ranking.get_sketch_limit());
+    fn bound_scores(&mut self, simd: impl CellSimd, chunk_count: usize, start: usize) {
         let (tables, step) = (
             &self.query.tables.tables[..chunk_count],
             self.query.tables.step,
         );
-        let (centroid_score, errors) = (visit.centroid_score, visit.errors);
         let (distance, line_count) = (self.get_prefetch_distance(), 4 * chunk_count + 1);
-        let mut maxima = [f32::MIN; LANE_COUNT];
-        for index in batch_indexes {
-            if let Some(later) = self.batches.get(index + distance) {
-                for line in &later.lines[..line_count] {
-                    prefetch_line(&line.0);
+        let (batches, visits) = (&self.batches[start..], self.visits);
+        let upper_bounds = &mut self.upper_bounds[..];
+        // One loop would be a dependency chain longer than the CPU's instruction window.
+        for (index, (batch, sums)) in batches.iter().zip(&mut *upper_bounds).enumerate() {
+            if let Some(later) = batches.get(index + distance) {
+                for offset in 0..line_count {
+                    prefetch_line(later.lines.as_ptr().wrapping_add(offset));
                 }
             }
-            let batch = &self.batches[index];
             let (signs, factors) = split_batch(&batch.lines[..line_count]);
-            let sums = simd.sum_signs(signs, tables);
-            let scales = map_lanes(|lane| decode_factors(factors[lane]).0);
-            let estimates = map_lanes(|lane| {
-                sums[lane] as f32 * step * scales[lane]
-                    + (decode_factors(factors[lane]).1 + centroid_score)
+            crate::kernels::prefetch_line(factors.as_ptr().cast());
+            *sums = must_cast(simd.sum_signs(signs, tables));
+        }
+        for (batch, upper_bounds) in batches.iter().zip(upper_bounds) {
+            let visit = &visits[batch.visit_index as usize];
+            let (error, offset) = (
+                visit.errors.sketch,
+                visit.centroid_score + visit.errors.constant,
+            );
+            let (sums, (_, &factors)): ([i32; LANE_COUNT], _) = (
+                must_cast(*upper_bounds),
+                split_batch(&batch.lines[..line_count]),
+            );
+            *upper_bounds = map_lanes(|lane| {
+                let (scale, bias) = decode_factors(factors[lane]);
+                (sums[lane] as f32 * step + error) * scale + (bias + offset)
             });
-            let bounds = map_lanes(|lane| {
-                estimates[lane] + (scales[lane] * errors.sketch + errors.constant)
-            });
-            let selected = select_lanes(batch.mask, &estimates, f32::MIN);
-            maxima = map_lanes(|lane| select_max(selected[lane], maxima[lane]));
-            for lane in iter_set_bits(batch.mask & simd.find_greater_lanes(&bounds, limit)) {
+        }
+    }
+
+    /// Sets `matches` for the run from `start` on.
+    #[inline(always)]
+    fn find_matches(&mut self, simd: impl CellSimd, start: usize, limit: f32) {
+        self.matches.resize(self.upper_bounds.len(), (0, 0));
+        let (matches, mut match_count) = (&mut self.matches[..], 0);
+        for ((upper_bounds, batch), index) in self
+            .upper_bounds
+            .iter()
+            .zip(&self.batches[start..])
+            .zip(0..)
+        {
+            let mask = batch.mask & simd.find_greater_lanes(upper_bounds, limit) as u16;
+            matches[match_count] = (index, mask);
+            match_count += usize::from(mask != 0);
+        }
+        self.matches.truncate(match_count);
+    }
+
+    /// Removes the rows whose slots are not selected from the matches of the run from `start` on.
+    fn test_slots(&mut self, start: usize) {
+        let Selection::Tested(words) = self.selection else {
+            return;
+        };
+        let get_slots = |index: u16| {
+            let batch = &self.batches[start + usize::from(index)];
+            let cell = self.visits[batch.visit_index as usize].cell;
+            let (block, offset) = cell.locate_position(batch.first_position.into());
+            &block.get_slots(self.query.layout)[offset / LANE_COUNT]
+        };
+        for &(index, _) in &self.matches {
+            prefetch_line(get_slots(index));
+        }
+        for (index, mask) in &mut self.matches {
+            let slots = get_slots(*index);
+            for lane in iter_set_bits((*mask).into()) {
+                let slot = slots[lane % LANE_COUNT];
+                let word = words.get((slot / u64::BITS) as usize).unwrap_or(&0);
+                *mask ^= ((!word >> (slot % u64::BITS) & 1) as u16) << lane;
+                self.tested_count += 1;
+            }
+        }
+    }
+
+    fn add_candidates(&self, start: usize, ranking: &mut Ranking) {
+        for &(index, mask) in &self.matches {
+            let (batch, upper_bounds) = (
+                &self.batches[start + usize::from(index)],
+                &self.upper_bounds[usize::from(index)],
+            );
+            let (errors, (_, factors)) = (
+                self.visits[batch.visit_index as usize].errors,
+                split_batch(batch.lines),
+            );
+            for lane in iter_set_bits(mask.into()) {
+                let (scale, _) = decode_factors(factors[lane % LANE_COUNT]);
+                let upper_bound = upper_bounds[lane % LANE_COUNT];
                 ranking.add_candidate(Candidate {
-                    estimate: estimates[lane % LANE_COUNT],
-                    upper_bound: bounds[lane % LANE_COUNT],
-                    visit_index: visit_index as u32,
-                    position: batch.first_position + lane as u32,
+                    estimate: upper_bound - (scale * errors.sketch + errors.constant),
+                    upper_bound,
+                    visit_index: batch.visit_index,
+                    position: u32::from(batch.first_position) + lane as u32,
                 });
             }
         }
-        reduce_max(maxima)
     }
 }

@@ -1,74 +1,179 @@
-//! A search that only completes the results of a graph.
+//! Selects the few cells that complete the results of a graph, by their routing codes.
 //!
-//! It scans the overflow cells and the few best others, which hold the small distant topics that a beam
-//! does not enter. It goes on only as far as the rows that the graph lacks could hold results, and ends
-//! with the round for rare rows.
+//! They hold the small distant topics that a beam does not enter.
 
-use super::visit::Visit;
-use crate::cells::cell::{CellKind, iter_positions};
-use crate::cells::layout::Layout;
+use super::query::EncodedQuery;
+use crate::cells::directory::Directory;
+use crate::cells::kernels::{CellSimd, run_kernel};
+use crate::cells::lanes::{Lanes, TINY, map_lanes, reduce_max, select_lanes, select_max};
+use crate::cells::layout::LANE_COUNT;
+use crate::kernels::{Kernel, iter_set_bits};
+use crate::metric::Metric;
 
-/// The first round has about this many rows.
-pub(super) const FIRST_ROUND_ROW_COUNT: usize = 2048;
-/// The stopping rule ends after its first round if the graph lacks a smaller share of the rows around the query.
-pub(super) const MIN_UNLINKED_SHARE: f32 = 0.005;
-const SAMPLED_ROWS_PER_CELL: usize = 8;
+/// The nearest cells have about this many rows.
+const NEAR_ROW_COUNT: f32 = 2048.0;
+const WIDE_CELL_COUNT: usize = 4;
+/// Converts the standard deviation of a centroid's estimated product into a spread.
+const ROUTING_ERROR_WEIGHT: f32 = 10.0;
 
-/// What a graph search has found, and what it cannot have found.
+/// What a graph search has found.
 #[derive(Clone, Copy)]
 pub struct GraphResults<'a> {
     /// The accepted slots that may be results, in ascending order.
     pub slots: &'a [u32],
     /// Their rows.
     pub rows: &'a [u64],
-    /// `None` if the graph search has covered every row.
-    pub unlinked: Option<UnlinkedRows<'a>>,
 }
 
-/// The rows to which a graph is not known to lead.
-#[derive(Clone, Copy)]
-pub struct UnlinkedRows<'a> {
-    /// Their share of the table.
-    pub share: f32,
-    /// The part of `share` that has no edges. The others only await a check, and the graph finds them
-    /// unless they form a new topic.
-    pub edgeless_share: f32,
-    /// Returns whether a slot has one of them.
-    pub contains_slot: &'a dyn Fn(u32) -> bool,
+/// The estimates for each group of cells.
+struct CellEstimates {
+    /// The mean score of a cell's rows.
+    means: Vec<Lanes>,
+    /// The mean's excess over the target score, in spreads. It is the minimum without a routed cell.
+    priorities: Vec<Lanes>,
+    /// About the greatest score that a row can have.
+    max_score: f32,
 }
 
-impl UnlinkedRows<'_> {
-    /// Estimates their share of a query's `k` results. A new topic shows in the cells of the first round,
-    /// or in `best_slots`. What their overall share and chance explain is discounted, because an overestimate is expensive.
-    pub(super) fn estimate_local_share(
-        self,
-        layout: Layout,
-        visits: &[Visit],
-        k: usize,
-        best_slots: impl Iterator<Item = u32>,
-    ) -> f32 {
-        let (mut sampled_count, mut unlinked_count) = (0.0f32, 0.0f32);
-        for &Visit { cell, .. } in visits
-            .iter()
-            .filter(|visit| visit.cell.header.kind == CellKind::Routed)
-        {
-            let step = cell.row_count.div_ceil(SAMPLED_ROWS_PER_CELL).max(1);
-            for position in iter_positions(&cell.live).skip(step / 2).step_by(step) {
-                sampled_count += 1.0;
-                unlinked_count += f32::from((self.contains_slot)(*cell.get_slot(layout, position)));
+/// Lists the routed cells that most probably have a row above `target_score`, and the widest others.
+///
+/// A cell that mixes topics is wide, so it has accepted the rows of a small topic that the nearer cells
+/// called outliers. Its mean score is low (journal 1601).
+pub(super) fn select_routed_cells(
+    directory: &Directory,
+    query: &EncodedQuery,
+    target_score: Option<f32>,
+) -> Vec<usize> {
+    run_kernel!(Kernel::get_fastest(), |simd| {
+        // A constant metric lets the compiler vectorize each arm.
+        let CellEstimates {
+            mut means,
+            mut priorities,
+            max_score,
+        } = match query.layout.metric {
+            Metric::Cosine => estimate_cells(simd, Metric::Cosine, directory, query, target_score),
+            Metric::Dot => estimate_cells(simd, Metric::Dot, directory, query, target_score),
+            Metric::Euclidean => {
+                estimate_cells(simd, Metric::Euclidean, directory, query, target_score)
+            }
+        };
+        let (mut indexes, mut row_count) = (Vec::new(), 0.0);
+        for index in list_greatest_values(simd, &priorities) {
+            if row_count < NEAR_ROW_COUNT {
+                row_count += directory.groups[index / LANE_COUNT].row_counts[index % LANE_COUNT];
+                priorities.as_flattened_mut()[index] = f32::MIN;
+                indexes.push(index);
             }
         }
-        let compute_excess = |count: f32, total: f32| {
-            let expected_count = self.share * total;
-            (count - expected_count - 2.0 * expected_count.sqrt())
-                / (total - expected_count).max(1.0)
+        for ((means, priorities), group) in means.iter_mut().zip(&priorities).zip(&directory.groups)
+        {
+            let widths = map_lanes(|lane| {
+                group.squared_radii[lane] / select_max(max_score - means[lane], TINY)
+            });
+            *means = select_lanes(
+                simd.find_greater_lanes(priorities, f32::MIN),
+                &widths,
+                f32::MIN,
+            );
+        }
+        indexes.extend(list_greatest_values(simd, &means).take(WIDE_CELL_COUNT));
+        indexes
+    })
+}
+
+/// Iterates over the indexes of at least the `LANE_COUNT` greatest `values` above the minimum, greatest first.
+#[inline(always)]
+fn list_greatest_values(
+    simd: impl CellSimd,
+    values: &[Lanes],
+) -> impl Iterator<Item = usize> + 'static {
+    let mut maxima = [f32::MIN; LANE_COUNT];
+    for values in values {
+        maxima = map_lanes(|lane| select_max(values[lane], maxima[lane]));
+    }
+    let limit = (-reduce_max(maxima.map(|maximum| -maximum)))
+        .next_down()
+        .max(f32::MIN);
+    let mut pairs = Vec::new();
+    for (index, values) in values.iter().enumerate() {
+        for lane in iter_set_bits(simd.find_greater_lanes(values, limit)) {
+            pairs.push((values[lane], index * LANE_COUNT + lane));
+        }
+    }
+    pairs.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+    pairs.into_iter().map(|(_, index)| index)
+}
+
+#[inline(always)]
+fn estimate_cells(
+    simd: impl CellSimd,
+    metric: Metric,
+    directory: &Directory,
+    query: &EncodedQuery,
+    target_score: Option<f32>,
+) -> CellEstimates {
+    let squared_norm = query.tables.squared_norm;
+    let routing_error = ROUTING_ERROR_WEIGHT
+        * query.layout.routing_quantizer.get_product_error()
+        * squared_norm.sqrt();
+    let [mut all_means, mut all_priorities] =
+        [(); 2].map(|()| Vec::with_capacity(directory.groups.len()));
+    let mut max_scores = [if metric == Metric::Dot { f32::MIN } else { 0.0 }; LANE_COUNT];
+    for index in 0..directory.groups.len() {
+        let group = directory.read_group(index);
+        let (radii, mask) = (
+            &group.squared_radii,
+            simd.find_greater_lanes(&group.row_counts, 0.0),
+        );
+        let products = group.estimate_products(simd, &query.tables);
+        let means = map_lanes(|lane| match metric {
+            Metric::Dot => products[lane],
+            _ => products[lane] - 0.5 * (squared_norm + group.squared_norms[lane] + radii[lane]),
+        });
+        let spreads = map_lanes(|lane| {
+            let error = routing_error * group.code_scales[lane];
+            let weight = compute_spread_weight(metric, means[lane], radii[lane]);
+            (weight * radii[lane] + error * error + TINY).sqrt()
+        });
+        if metric == Metric::Dot {
+            let scores = select_lanes(
+                mask,
+                &map_lanes(|lane| means[lane] + spreads[lane]),
+                f32::MIN,
+            );
+            max_scores = map_lanes(|lane| select_max(scores[lane], max_scores[lane]));
+        }
+        let priorities = match target_score {
+            Some(score) => map_lanes(|lane| (means[lane] - score) / spreads[lane]),
+            None => means,
         };
-        let best_count = best_slots
-            .filter(|&slot| (self.contains_slot)(slot))
-            .count();
-        let best_share =
-            f32::from(best_count >= k.min(2)) * compute_excess(best_count as f32, k as f32);
-        let excess = compute_excess(unlinked_count, sampled_count).max(best_share);
-        (self.edgeless_share + excess.max(0.0)).min(1.0)
+        all_means.push(means);
+        all_priorities.push(select_lanes(mask, &priorities, f32::MIN));
+    }
+    CellEstimates {
+        means: all_means,
+        priorities: all_priorities,
+        max_score: reduce_max(max_scores),
+    }
+}
+
+/// Returns the squared norm of the query's component in the directions in which a cell's rows vary.
+/// `mean` is the cell's mean score. Multiplied by `squared_radius`, the result is the squared *spread*
+/// of the cell's scores.
+#[inline(always)]
+fn compute_spread_weight(metric: Metric, mean: f32, squared_radius: f32) -> f32 {
+    let squared_distance = select_max(-2.0 * mean - squared_radius, 0.0);
+    match metric {
+        Metric::Dot => 1.0,
+        Metric::Euclidean => squared_distance,
+        Metric::Cosine => {
+            // Rows vary at right angles to the centroid, whose squared norm is 1 - `squared_radius`.
+            let inverse_norm =
+                1.0 + squared_radius * (1.0 + squared_radius * (1.0 + squared_radius));
+            select_max(
+                1.0 - (1.0 + mean) * (1.0 + mean).abs() * inverse_norm,
+                0.5 * squared_distance,
+            )
+        }
     }
 }

@@ -4,6 +4,7 @@ mod concurrency;
 mod file;
 mod fixture;
 mod maintenance;
+mod nearest;
 mod recall;
 mod replacement;
 mod search;
