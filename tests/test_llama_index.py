@@ -11,7 +11,6 @@ from llama_index.core.vector_stores import MetadataFilter, MetadataFilters, Vect
 from llama_index.vector_stores.qdrant import QdrantVectorStore
 from local_cluster import TIMEOUT_S
 from qdrant_client import AsyncQdrantClient, models
-from qdrant_client.http.exceptions import UnexpectedResponse
 from word_embedding import METADATA, TEXTS, embed_text
 
 
@@ -67,15 +66,11 @@ def test_retrieval_with_filters(index):
         (("rank", ">=", 2), TEXTS[2:]),
         (("rank", "in", [0, 1]), TEXTS[:2]),
         (("topic", "nin", ["login"]), TEXTS[3:]),
+        (("topic", "text_match", "Billing"), TEXTS[3:]),
         (("absent", "is_empty", None), TEXTS),
     ]:
         retriever = index.as_retriever(similarity_top_k=9, filters=build_filters(*condition))
         assert set(list_texts(retriever.retrieve("email"))) == set(expected_texts)
-
-
-def test_text_match_is_refused_by_name(index):
-    with pytest.raises(UnexpectedResponse, match=r"match\.text is not supported"):
-        index.as_retriever(filters=build_filters("topic", "text_match", "bill")).retrieve("email")
 
 
 def test_documents_are_replaced_and_deleted(index, qdrant, collection):

@@ -152,6 +152,17 @@ def test_writes_equal_those_of_rest(server: Server, client: QdrantClient, collec
         client.update_vectors(name, [models.PointVectors(id=7, vector={"dense": [9, 9]})], **ACME)
         points = [create_point(1), create_point(20)]
         client.upsert(name, points, update_mode=models.UpdateMode.INSERT_ONLY, **ACME)
+        old_points = models.FilterSelector(
+            filter=create_filter(must={"has_id": [8, 9]}), shard_key="acme"
+        )
+        new_points = models.PointsList(points=[create_point(9)], shard_key="acme")
+        edit = models.SetPayload(payload={"c": 1}, points=[9], shard_key="acme")
+        operations = [
+            models.DeleteOperation(delete=old_points),
+            models.UpsertOperation(upsert=new_points),
+            models.SetPayloadOperation(set_payload=edit),
+        ]
+        assert len(client.batch_update_points(name, operations)) == len(operations)
         client.delete_payload_index(name, "number")
         records = client.scroll(name, limit=100, with_vectors=True, **ACME)
         client.delete_shard_key(name, "acme")

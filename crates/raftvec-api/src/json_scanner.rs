@@ -127,6 +127,28 @@ impl<'a> JsonScanner<'a> {
         }
     }
 
+    /// Consumes the next value, and calls `visit` with the text of each value at the strict `path`
+    /// in it. An array at the end of the path is one value.
+    pub fn visit_value_texts(&mut self, path: &str, visit: &mut dyn FnMut(&'a [u8])) -> Option<()> {
+        match (self.read_token_start()?, path.strip_prefix("[]")) {
+            (first_byte, _) if path.is_empty() => {
+                let start = self.position - 1;
+                self.skip_value(first_byte)?;
+                self.text.get(start..self.position).map(visit)
+            }
+            (b'[', Some(rest)) => self.visit_elements(|scanner| {
+                scanner.visit_value_texts(rest.trim_start_matches('.'), visit)
+            }),
+            (b'{', None) => {
+                let (field, rest) = path.split_at(path.find(['.', '[']).unwrap_or(path.len()));
+                self.visit_object(field, |scanner| {
+                    scanner.visit_value_texts(rest.trim_start_matches('.'), visit)
+                })
+            }
+            (first_byte, _) => self.skip_value(first_byte),
+        }
+    }
+
     /// Consumes the rest of an array. `visit_element` must consume one value.
     fn visit_elements(
         &mut self,

@@ -59,6 +59,8 @@ pub const MAX_FORMULA_VARIABLE_COUNT: usize = 64;
 pub const MAX_FILTER_DEPTH: usize = 40;
 /// Conditions in a filter.
 pub const MAX_FILTER_CONDITION_COUNT: usize = 4_096;
+/// Distinct values that a facet counts on one shard.
+pub const MAX_FACET_VALUE_COUNT: usize = 100_000;
 /// Size of a payload key in a filter, payload edit or payload index.
 pub const MAX_KEY_BYTES: usize = 1_024;
 /// Keys that one payload edit deletes.

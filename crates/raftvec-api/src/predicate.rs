@@ -5,15 +5,17 @@ use std::ops::RangeInclusive;
 
 use uuid::Uuid;
 
+use crate::array_conditions::{ArrayElements, has_value_count};
 use crate::datetime::parse_datetime;
 use crate::exact_number::ExactNumber;
 use crate::filter::Kind;
 use crate::limits::{MAX_FILTER_CONDITION_COUNT, MAX_FILTER_DEPTH};
+use crate::text_test::TextTest;
 use crate::validation::require_field;
 use crate::{
     Alternatives, CLUSTER_VERSION_3, CLUSTER_VERSION_4, Conversion, DatetimeRangeCondition, Error,
-    Filter, ItemId, MAX_CLUSTER_VERSION, MatchCondition, MatchValue, Number, PayloadFieldType,
-    PayloadPath, PayloadValue, RangeCondition, Result, match_value, number,
+    Filter, ItemId, MAX_CLUSTER_VERSION, MatchCondition, MatchValue, NestedCondition, Number,
+    PayloadFieldType, PayloadPath, PayloadValue, RangeCondition, Result, match_value, number,
 };
 
 /// The parts of an item that a filter can test. Only those that it does test are requested.
@@ -116,6 +118,14 @@ pub enum Condition {
     InIdSlices(crate::IdSlices),
     /// The item has a vector of the generation.
     HasVector(String),
+    /// Some string at the path passes the test.
+    AnyText(PayloadPath, TextTest),
+    /// At least this many operands hold.
+    MinShould(usize, Vec<Self>),
+    /// The operand holds for one of the elements.
+    Nested(ArrayElements, Box<Self>),
+    /// The size of some value at the strict path is in the range.
+    ValuesCount(PayloadPath, RangeInclusive<ExactNumber>),
 }
 
 impl Condition {
@@ -159,7 +169,55 @@ impl Condition {
             Self::HasId(ids) => ids.contains(&subject.get_id()),
             Self::InIdSlices(slices) => slices.contains(&subject.get_id()),
             Self::HasVector(generation) => subject.has_vector(generation),
+            Self::AnyText(path, test) => {
+                let mut is_match = false;
+                path.visit_values(subject.get_payload(), |value| {
+                    is_match =
+                        is_match || matches!(value, PayloadValue::Text(text) if test.matches(text));
+                });
+                is_match
+            }
+            Self::MinShould(min_count, conditions) => {
+                let matches = conditions.iter().filter(|inner| inner.matches(subject));
+                matches.take(*min_count).count() == *min_count
+            }
+            Self::Nested(elements, condition) => elements
+                .has_match(subject.get_payload(), |payload| {
+                    condition.matches(&ElementPayload(payload))
+                }),
+            Self::ValuesCount(path, range) => {
+                has_value_count(subject.get_payload(), path.get_fields(), range)
+            }
         }
+    }
+
+    /// Lists tests of values that every match passes.
+    fn list_required_tests(&self) -> Vec<Self> {
+        match self {
+            Self::And(operands) => operands
+                .iter()
+                .flat_map(Self::list_required_tests)
+                .collect(),
+            Self::AnyValue(..) => vec![self.clone()],
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The subject of a nested condition, which tests only the payload.
+struct ElementPayload<'a>(&'a [u8]);
+
+impl FilterSubject for ElementPayload<'_> {
+    fn get_id(&self) -> ItemId {
+        ItemId::default()
+    }
+
+    fn get_payload(&self) -> &[u8] {
+        self.0
+    }
+
+    fn has_vector(&self, _: &str) -> bool {
+        false
     }
 }
 
@@ -230,6 +288,8 @@ struct Compiler<'a> {
     /// The conditions of [`Filter::exclude_slices`], to which the limit does not apply.
     exclusion_condition_count: usize,
     generations: BTreeSet<String>,
+    /// In a nested condition: the key of its elements, and a dot.
+    key_prefix: String,
 }
 
 impl Compiler<'_> {
@@ -243,7 +303,13 @@ impl Compiler<'_> {
         // Before version 4, other replicas may run a release that does not know the field.
         let is_strict =
             is_strict || filter.has_strict_keys && self.format_version >= CLUSTER_VERSION_4;
-        let parse_key = |key: &str| PayloadPath::parse_as(key, is_strict);
+        let key_prefix = self.key_prefix.clone();
+        let parse_strict_key =
+            |key: &str| PayloadPath::parse_as(&format!("{key_prefix}{key}"), true);
+        let parse_key = |key: &str| match key_prefix.is_empty() {
+            true => PayloadPath::parse_as(key, is_strict),
+            false => parse_strict_key(key),
+        };
         Ok(
             match require_field("filter condition", filter.kind.as_ref())? {
                 Kind::And(list) => {
@@ -289,6 +355,30 @@ impl Compiler<'_> {
                         .with_conversion(Conversion::for_datetimes(self.format_version)),
                     ValueTest::Range(compile_datetime_range(range)?),
                 ),
+                Kind::MinShould(condition) if condition.min_count == 0 => {
+                    return Err(Error::invalid_argument(
+                        "filter min_should has min_count=0; it must be at least 1",
+                    ));
+                }
+                Kind::MinShould(condition) => Condition::MinShould(
+                    condition.min_count as usize,
+                    self.compile_list(&condition.filters, depth + 1, is_strict)?,
+                ),
+                Kind::ValuesCount(range) => {
+                    Condition::ValuesCount(parse_strict_key(&range.key)?, compile_range(range)?)
+                }
+                Kind::MatchText(condition) => Condition::AnyText(
+                    parse_strict_key(&condition.key)?,
+                    TextTest::compile(condition)?,
+                ),
+                Kind::Nested(nested) => self.compile_nested(nested, depth + 1)?,
+                Kind::InIdSlices(_) | Kind::HasId(_) | Kind::HasVector(_)
+                    if !key_prefix.is_empty() =>
+                {
+                    return Err(Error::invalid_argument(
+                        "a nested filter can test neither ids nor vectors",
+                    ));
+                }
                 Kind::InIdSlices(slices) => {
                     slices.validate()?;
                     Condition::InIdSlices(slices.clone())
@@ -318,6 +408,23 @@ impl Compiler<'_> {
             .iter()
             .map(|filter| self.compile_filter(filter, depth, is_strict))
             .collect()
+    }
+
+    /// The tests that the element must pass are repeated on the whole payload, where indexes serve them.
+    fn compile_nested(&mut self, nested: &NestedCondition, depth: usize) -> Result<Condition> {
+        let elements = ArrayElements::new(&format!("{}{}", self.key_prefix, nested.key))?;
+        let filter = require_field("nested filter", nested.filter.as_deref())?;
+        let outer_prefix =
+            std::mem::replace(&mut self.key_prefix, format!("{}.", elements.get_key()));
+        let condition = self.compile_filter(filter, depth, true)?;
+        self.key_prefix = outer_prefix;
+        let mut operands = Vec::new();
+        // Copies at each level would multiply the memory of deeply nested value lists.
+        if self.key_prefix.is_empty() {
+            operands = condition.list_required_tests();
+        }
+        operands.push(Condition::Nested(elements, Box::new(condition)));
+        Ok(Condition::And(operands))
     }
 
     fn compile_match_any(&self, path: PayloadPath, any: &MatchCondition) -> Result<Condition> {

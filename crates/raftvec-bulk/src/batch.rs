@@ -88,6 +88,7 @@ impl Batch {
             WriteMode::Conditional(mode) => (
                 items.len(),
                 Operation::ConditionalUpsert(ConditionalUpsert {
+                    delete_filter: None,
                     items,
                     condition: None,
                     mode: mode.into(),

@@ -8,15 +8,19 @@ use raftvec_api::read_request::Operation as ReadOperation;
 use raftvec_api::write_request::Operation as WriteOperation;
 use raftvec_api::{
     Backfill, BackfillVector, ConditionalUpsert, Count, CreateTenant, DeclareTenant, DeleteTenant,
-    Describe, Description, Error, Filter, GenerationChange, Get, IdList, Item, ItemId, ItemPage,
-    MoveTenant, PayloadEdit, PayloadFieldType, PayloadIndexChange, PayloadIndexSpec, Projection,
-    Query, QueryResult, ReadRequest, ReadResponse, Result, Scroll, SessionToken, Target,
-    TenantLayout, TenantMove, TenantPolicy, UpdateVectors, Upsert, WriteId, WriteRequest,
-    WriteResponse, generation_change, payload_edit, payload_index_change,
+    Describe, Description, Error, Facet, Filter, GenerationChange, Get, IdList, Item, ItemId,
+    ItemPage, MoveTenant, OrderedItem, OrderedScroll, PayloadEdit, PayloadFieldType,
+    PayloadIndexChange, PayloadIndexSpec, Projection, Query, QueryResult, ReadRequest,
+    ReadResponse, Result, Scroll, SessionToken, Target, TenantLayout, TenantMove, TenantPolicy,
+    UpdateVectors, Upsert, ValueCount, WriteId, WriteRequest, WriteResponse, generation_change,
+    payload_edit, payload_index_change,
 };
 
 use crate::client::MAX_TIMEOUT;
-use crate::read::merge::{extract_count, extract_description, extract_page, extract_query_result};
+use crate::read::merge::{
+    extract_count, extract_description, extract_ordered_items, extract_page, extract_query_result,
+    extract_value_counts,
+};
 use crate::{Client, RequestOptions};
 
 /// Sends its token with every read, and advances it with every response and error. A read therefore sees
@@ -388,6 +392,16 @@ impl Session {
     /// Lists items in ascending id order.
     pub async fn scroll(&self, scroll: Scroll) -> Result<ItemPage> {
         extract_page(self.read(ReadOperation::Scroll(scroll)).await?)
+    }
+
+    /// Lists items in the order of a payload key.
+    pub async fn scroll_in_order(&self, scroll: OrderedScroll) -> Result<Vec<OrderedItem>> {
+        Ok(extract_ordered_items(self.read(ReadOperation::OrderedScroll(scroll)).await?)?.items)
+    }
+
+    /// Counts the items that have each value of a payload key.
+    pub async fn count_values(&self, facet: Facet) -> Result<Vec<ValueCount>> {
+        Ok(extract_value_counts(self.read(ReadOperation::Facet(facet)).await?)?.counts)
     }
 
     /// Counts the items that match `filter`.

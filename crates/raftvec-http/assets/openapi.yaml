@@ -269,6 +269,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Count"}
         default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/points/batch:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: write_batch
+      summary: Apply several writes in order
+      parameters: *write_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/WriteBatch"}}}
+      responses:
+        "200": {$ref: "#/components/responses/WriteBatch"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/facet:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    post:
+      operationId: count_values
+      summary: Count the items with each value of a key
+      parameters: *read_parameters
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Facet"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Facet"}
+        default: {$ref: "#/components/responses/Error"}
   /collections/{collection}/points/query:
     parameters:
       - $ref: "#/components/parameters/Collection"
@@ -722,6 +746,24 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Envelope"}]
             properties: {result: {$ref: "#/components/schemas/PageResult"}}
+    WriteBatch:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {type: array, items: {$ref: "#/components/schemas/UpdateResult"}}}
+    Facet:
+      description: Success
+      headers:
+        x-raftvec-session: {$ref: "#/components/headers/Session"}
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties: {result: {$ref: "#/components/schemas/FacetResult"}}
     Count:
       description: Success
       headers:
@@ -899,6 +941,8 @@ components:
         - $ref: "#/components/schemas/HasVectorCondition"
         - $ref: "#/components/schemas/IsEmptyCondition"
         - $ref: "#/components/schemas/IsNullCondition"
+        - $ref: "#/components/schemas/FieldCondition"
+        - $ref: "#/components/schemas/NestedCondition"
         - $ref: "#/components/schemas/Filter"
     MatchValue: {type: [string, integer, boolean]}
     PayloadSelector:
@@ -925,6 +969,12 @@ components:
         must: {$ref: "#/components/schemas/Conditions"}
         should: {$ref: "#/components/schemas/Conditions"}
         must_not: {$ref: "#/components/schemas/Conditions"}
+        min_should:
+          type: object
+          required: [conditions, min_count]
+          properties:
+            conditions: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+            min_count: {type: integer, minimum: 1}
       additionalProperties: false
     Match:
       type: object
@@ -932,6 +982,25 @@ components:
         value: {$ref: "#/components/schemas/MatchValue"}
         any: {type: array, items: {$ref: "#/components/schemas/MatchValue"}}
         except: {type: array, items: {$ref: "#/components/schemas/MatchValue"}}
+        text: {type: string, description: All of these words}
+        text_any: {type: string, description: Any of these words}
+        phrase: {type: string, description: These words in this order}
+        prefix: {type: string}
+        substring: {type: string}
+    FieldCondition:
+      type: object
+      required: [key]
+      properties:
+        key: {type: string}
+        values_count: {$ref: "#/components/schemas/Range"}
+        is_empty: {type: boolean}
+        is_null: {type: boolean}
+      additionalProperties: false
+    NestedCondition:
+      type: object
+      required: [nested]
+      properties:
+        nested: {type: object, required: [key, filter], properties: {key: {type: string}, filter: {$ref: "#/components/schemas/Filter"}}}
     MatchCondition:
       type: object
       required: [key, match]
@@ -1131,6 +1200,57 @@ components:
       type: object
       properties:
         filter: {$ref: "#/components/schemas/Filter"}
+        order_by: {$ref: "#/components/schemas/Order"}
+    Order:
+      anyOf:
+        - type: string
+        - type: object
+          required: [key]
+          properties:
+            key: {type: string}
+            direction: {enum: [asc, desc]}
+            start_from: {type: [number, string]}
+    Recommendation:
+      type: object
+      required: [positive]
+      properties:
+        positive: {type: array, items: {$ref: "#/components/schemas/Origin"}, minItems: 1, maxItems: 100}
+        negative: {type: array, items: {$ref: "#/components/schemas/Origin"}, maxItems: 100}
+        strategy: {enum: [average_vector]}
+    WriteBatch:
+      type: object
+      required: [operations]
+      properties:
+        operations:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            minProperties: 1
+            maxProperties: 1
+            properties:
+              upsert: {$ref: "#/components/schemas/Upsert"}
+              delete: {$ref: "#/components/schemas/Selection"}
+              set_payload: {$ref: "#/components/schemas/SetPayload"}
+              overwrite_payload: {$ref: "#/components/schemas/OverwritePayload"}
+              delete_payload: {$ref: "#/components/schemas/DeletePayloadKeys"}
+              clear_payload: {$ref: "#/components/schemas/Selection"}
+              update_vectors: {$ref: "#/components/schemas/UpdateVectors"}
+    Facet:
+      allOf: [{$ref: "#/components/schemas/Count"}]
+      type: object
+      required: [key]
+      properties:
+        key: {type: string}
+        limit: {type: integer, minimum: 1, maximum: 100000}
+    FacetResult:
+      type: object
+      required: [hits]
+      properties:
+        hits:
+          type: array
+          items: {type: object, required: [value, count], properties: {value: {$ref: "#/components/schemas/MatchValue"}, count: {type: integer}}}
     Count:
       allOf: [{$ref: "#/components/schemas/TenantScope"}]
       type: object
@@ -1190,6 +1310,8 @@ components:
             - $ref: "#/components/schemas/Origin"
             - $ref: "#/components/schemas/Nearest"
             - $ref: "#/components/schemas/Ranking"
+            - {type: object, required: [recommend], properties: {recommend: {$ref: "#/components/schemas/Recommendation"}}}
+            - {type: object, required: [order_by], properties: {order_by: {$ref: "#/components/schemas/Order"}}}
         using: {type: string, description: The generation or sparse field of the query}
         prefetch:
           anyOf:
@@ -1339,6 +1461,7 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         version: {type: integer}
         score: {type: number}
+        order_value: {type: number}
         shard_key: {$ref: "#/components/schemas/ShardKey"}
         payload: {type: object}
         vector: {$ref: "#/components/schemas/Vectors"}

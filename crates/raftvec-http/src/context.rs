@@ -12,7 +12,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, Result, WriteResponse};
+use raftvec_api::{Error, Result, Target, WriteRequest, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session, run_by_size};
 use raftvec_mutation::Mutation;
@@ -277,25 +277,50 @@ impl Context {
         shard_key: Option<ShardKey>,
         operation: Operation,
     ) -> Result<WriteResponse> {
-        self.write_for_tenant(self.resolve_tenant(shard_key)?, operation)
+        self.write_for_tenant(self.resolve_tenant(shard_key)?, operation, 0)
             .await
     }
 
     /// Like [`Self::write`], but ignores the tenant that the header or the API key names.
     pub async fn write_for_all_tenants(&self, operation: Operation) -> Result<WriteResponse> {
-        self.write_for_tenant(String::new(), operation).await
+        self.write_for_tenant(String::new(), operation, 0).await
     }
 
-    async fn write_for_tenant(
+    /// Returns the tenant and `operation`, unless the API key or the validation would refuse them.
+    pub fn check_write(
+        &self,
+        shard_key: Option<ShardKey>,
+        operation: Operation,
+    ) -> Result<(String, Operation)> {
+        let tenant = self.resolve_tenant(shard_key)?;
+        self.caller
+            .check_action(Action::Write(&tenant, &operation))?;
+        let request = WriteRequest {
+            target: Some(Target {
+                collection: self.path.collection.clone(),
+                tenant: tenant.clone(),
+                route: None,
+            }),
+            operation: Some(operation),
+            ..WriteRequest::default()
+        };
+        request.validate()?;
+        Ok((tenant, request.operation.expect("it is set above")))
+    }
+
+    /// Each write of one request needs its own `write_index`.
+    pub async fn write_for_tenant(
         &self,
         tenant: String,
         operation: Operation,
+        write_index: usize,
     ) -> Result<WriteResponse> {
         self.caller
             .check_action(Action::Write(&tenant, &operation))?;
         self.target.add_tenant(&tenant);
-        let mut write_id = (self.keyed_request.as_ref())
-            .map(|request| request.derive_write_id(self.header_tenant.as_deref(), &tenant));
+        let mut write_id = (self.keyed_request.as_ref()).map(|request| {
+            request.derive_write_id(self.header_tenant.as_deref(), &tenant, write_index)
+        });
         self.caller.scope_write_id(&tenant, &mut write_id)?;
         let session = self.session.with_tenant(tenant);
         session.write(operation, write_id).await

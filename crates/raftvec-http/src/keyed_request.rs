@@ -16,20 +16,25 @@ pub(crate) struct KeyedRequest {
 }
 
 impl KeyedRequest {
-    /// Returns the id of a write for `tenant`.
+    /// Returns the id of the request's write at `write_index`, for `tenant`.
     ///
     /// Earlier releases hash the tenant header, so `client_id` does too. The id also lists the client
     /// id of an attempt that differs only in whether it has that header.
-    pub fn derive_write_id(&self, header_tenant: Option<&str>, tenant: &str) -> WriteId {
+    pub fn derive_write_id(
+        &self,
+        header_tenant: Option<&str>,
+        tenant: &str,
+        write_index: usize,
+    ) -> WriteId {
         let header_tenant = header_tenant.unwrap_or_default();
         let other_header_tenant = if header_tenant.is_empty() { tenant } else { "" };
         let mut write_id = WriteId {
-            client_id: self.compute_client_id(header_tenant),
+            client_id: self.compute_client_id(header_tenant, write_index),
             sequence: 1,
             ..WriteId::default()
         };
         if other_header_tenant != header_tenant {
-            let other_id = self.compute_client_id(other_header_tenant);
+            let other_id = self.compute_client_id(other_header_tenant, write_index);
             write_id.unscoped_client_ids = vec![write_id.client_id.clone(), other_id.clone()];
             write_id.alternate_client_id = Some(other_id);
         }
@@ -38,12 +43,13 @@ impl KeyedRequest {
 
     /// Returns the id of a change of `collection`, or of the cluster if that is empty.
     pub fn derive_request_id(&self, collection: &str) -> Bytes {
-        let hash = xxh3_128(&[&self.compute_client_id(""), collection.as_bytes()].concat());
+        let hash = xxh3_128(&[&self.compute_client_id("", 0), collection.as_bytes()].concat());
         Bytes::copy_from_slice(&hash.to_le_bytes())
     }
 
-    fn compute_client_id(&self, header_tenant: &str) -> Bytes {
-        let mut hasher = Xxh3::new();
+    fn compute_client_id(&self, header_tenant: &str, write_index: usize) -> Bytes {
+        // The seed 0 gives the ids of earlier releases.
+        let mut hasher = Xxh3::with_seed(write_index as u64);
         for field in [
             &self.key,
             header_tenant,

@@ -3,20 +3,26 @@
 use std::num::NonZeroU32;
 
 use raftvec_api::limits::{MAX_PREFETCH_COUNT, MAX_PREFETCH_DEPTH};
-use raftvec_api::{Error, QueryCursor, Result};
-use raftvec_query::{DEFAULT_LIMIT, Grouping, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter};
+use raftvec_api::{Error, Order, QueryCursor, Result};
+use raftvec_query::{
+    DEFAULT_LIMIT, Example, Grouping, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::context::Context;
 use crate::json::bounded::BoundedList;
 use crate::json::filter::JsonFilter;
+use crate::json::order::JsonOrder;
 use crate::json::point::{parse_vector, split_by_generation};
 use crate::json::ranking::{RANKING_KEYS, parse_ranking};
 use crate::json::record::{Selection, WithPayload, WithVector};
 use crate::json::sparse::parse_sparse_vector;
 use crate::json::{PointId, ShardKey, Unsupported, parse_json};
 use crate::tenant_session::ShardKeys;
+
+/// Of the positive examples, and of the negative ones. Each id takes a read.
+const MAX_EXAMPLE_COUNT: usize = 100;
 
 /// The body of `points/query`, `points/query/groups` and the older `points/search`.
 #[derive(Deserialize)]
@@ -59,7 +65,9 @@ impl QueryBody<'_> {
                 "group_by and group_size need the route points/query/groups",
             ));
         }
-        let query = (self.query).map(|query| parse_query(context, query, self.using));
+        let order = parse_order(self.query, self.using.as_deref())?;
+        let query = (self.query.filter(|_| order.is_none()))
+            .map(|query| parse_query(context, query, self.using));
         let (scoring, mmr) = query
             .transpose()
             .map_err(|error| error.add_context("query"))?
@@ -67,6 +75,7 @@ impl QueryBody<'_> {
         let selection = Selection::new(self.with_payload, self.with_vector, false);
         let plan = QueryPlan {
             scoring,
+            order,
             prefetch: parse_prefetches(context, self.prefetch, 1, &mut 0)?,
             mmr: mmr.flatten(),
             filter: self.filter.map(Into::into),
@@ -213,6 +222,96 @@ struct JsonMmr {
     candidates_limit: Option<NonZeroU32>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderQuery {
+    order_by: JsonOrder,
+}
+
+/// Returns `None` unless `query` is an `order_by`.
+fn parse_order(query: Option<&RawValue>, using: Option<&str>) -> Result<Option<Order>> {
+    let Some(query) = query.filter(|query| query.get().starts_with('{')) else {
+        return Ok(None);
+    };
+    if !split_by_generation(query)?
+        .iter()
+        .any(|(key, _)| key == "order_by")
+    {
+        return Ok(None);
+    }
+    check_no_vector_name(using)?;
+    let OrderQuery { order_by } = parse_json(query.get().as_bytes())?;
+    Ok(Some(order_by.0))
+}
+
+fn check_no_vector_name(using: Option<&str>) -> Result<()> {
+    using
+        .filter(|name| !name.is_empty())
+        .map_or(Ok(()), |name| {
+            Err(Error::invalid_argument(format!(
+                "using is {name:?}, but a fusion, a formula or order_by uses no vector"
+            )))
+        })
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecommendQuery<'a> {
+    #[serde(borrow)]
+    recommend: Recommendation<'a>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "there is only one strategy")]
+struct Recommendation<'a> {
+    #[serde(borrow)]
+    positive: Option<BoundedList<&'a RawValue, MAX_EXAMPLE_COUNT>>,
+    negative: Option<BoundedList<&'a RawValue, MAX_EXAMPLE_COUNT>>,
+    strategy: Option<Strategy>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Strategy {
+    AverageVector,
+}
+
+fn is_id(json: &RawValue) -> bool {
+    matches!(json.get().as_bytes(), [b'"' | b'0'..=b'9', ..])
+}
+
+fn parse_recommendation(
+    context: &Context,
+    query: &RawValue,
+    generation: String,
+) -> Result<Scoring> {
+    let RecommendQuery { recommend } = parse_json(query.get().as_bytes())?;
+    let parse_examples =
+        |field: &str, examples: Option<BoundedList<&RawValue, MAX_EXAMPLE_COUNT>>| {
+            let examples = examples
+                .into_iter()
+                .flatten()
+                .map(|json| match is_id(json) {
+                    true => parse_json(json.get().as_bytes()).map(|PointId(id)| Example::Item(id)),
+                    false if json.get().starts_with('{') => Err(Error::invalid_argument(
+                        "an example must be an id or a dense vector",
+                    )),
+                    false => {
+                        parse_vector(&context.body, generation.clone(), json).map(Example::Vector)
+                    }
+                });
+            (examples.collect::<Result<_>>())
+                .map_err(|error| error.add_context(format_args!("recommend.{field}")))
+        };
+    Ok(Scoring::Examples {
+        positive: parse_examples("positive", recommend.positive)?,
+        negative: parse_examples("negative", recommend.negative)?,
+        model: context.models.get_model(&generation)?.to_owned(),
+        generation,
+    })
+}
+
 fn parse_query(
     context: &Context,
     query: &RawValue,
@@ -224,13 +323,20 @@ fn parse_query(
     };
     let has_key = |keys: &[&str]| entries.iter().any(|(key, _)| keys.contains(&key.as_str()));
     if has_key(&RANKING_KEYS) {
-        if let Some(using) = using.filter(|name| !name.is_empty()) {
-            return Err(Error::invalid_argument(format!(
-                "using is {using:?}, but a fusion or formula uses no vector"
-            )));
-        }
+        check_no_vector_name(using.as_deref())?;
         let ranking = parse_ranking(context.body.expand(query))?;
         return Ok((Scoring::Ranking(Box::new(ranking)), None));
+    }
+    if has_key(&["recommend"]) {
+        return Ok((
+            parse_recommendation(context, query, using.unwrap_or_default())?,
+            None,
+        ));
+    }
+    if has_key(&["order_by"]) {
+        return Err(Error::invalid_argument(
+            "order_by is not supported in a prefetch",
+        ));
     }
     if has_key(&["text"]) && !has_key(&["model"]) {
         return Err(Error::invalid_argument(
@@ -259,10 +365,11 @@ fn parse_query(
             generation,
             context.body.expand(nearest),
         )?))
-    } else if matches!(nearest.get().as_bytes(), [b'"' | b'0'..=b'9', ..]) {
+    } else if is_id(nearest) {
         let PointId(id) = parse_json(nearest.get().as_bytes())?;
-        Scoring::Item {
-            id,
+        Scoring::Examples {
+            positive: vec![Example::Item(id)],
+            negative: Vec::new(),
             model: get_model()?,
             generation,
         }

@@ -133,6 +133,10 @@ pub fn translate_call(path: &str, message: &[u8]) -> Result<Option<Call>> {
             ClearPayloadPoints,
             write::convert_payload_clearing
         ),
+        "Points/UpdateBatch" => translate!(WriteBatch, UpdateBatchPoints, |request| {
+            write::convert_batch(request, dense)
+        }),
+        "Points/Facet" => translate!(Facet, FacetCounts, query::convert_facet),
         "Points/Get" => translate!(Retrieve, GetPoints, query::convert_retrieval),
         "Points/Scroll" => translate!(Scroll, ScrollPoints, query::convert_scroll),
         "Points/Count" => translate!(Count, CountPoints, query::convert_count),

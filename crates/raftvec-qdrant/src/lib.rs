@@ -21,5 +21,5 @@ mod write;
 
 pub use call::{Call, is_qdrant_path, translate_call};
 pub use request_size::{CallTarget, estimate_decoded_bytes};
-pub use response::{Point, encode_group_id, encode_point_id, encode_result};
+pub use response::{Point, encode_facet_hit, encode_group_id, encode_point_id, encode_result};
 pub use route::Route;

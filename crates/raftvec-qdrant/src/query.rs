@@ -2,11 +2,11 @@
 
 use qdrant_client::qdrant::query::Variant;
 use qdrant_client::qdrant::{
-    BatchErrorMode, CountPoints, Direction, Fusion, GetPoints, Mmr, NearestInputWithMmr, OrderBy,
-    PrefetchQuery, Query, QueryBatchPoints, QueryPointGroups, QueryPoints, RecommendInput,
-    RecommendStrategy, Rrf, ScrollPoints, SearchBatchPoints, SearchParams, SearchPointGroups,
-    SearchPoints, WithPayloadSelector, WithVectorsSelector, start_from, with_payload_selector,
-    with_prefetch_scores_selector, with_vectors_selector,
+    BatchErrorMode, CountPoints, Direction, FacetCounts, Fusion, GetPoints, Mmr,
+    NearestInputWithMmr, OrderBy, PrefetchQuery, Query, QueryBatchPoints, QueryPointGroups,
+    QueryPoints, RecommendInput, RecommendStrategy, Rrf, ScrollPoints, SearchBatchPoints,
+    SearchParams, SearchPointGroups, SearchPoints, WithPayloadSelector, WithVectorsSelector,
+    start_from, with_payload_selector, with_prefetch_scores_selector, with_vectors_selector,
 };
 use raftvec_api::{Error, Result};
 use serde_json::Value;
@@ -134,6 +134,25 @@ pub fn convert_count(request: CountPoints) -> Result<Value> {
     } = request;
     let shard_key = convert_shard_keys(shard_key_selector)?;
     Ok(object! {"filter": convert_filter(filter)?, "shard_key": shard_key})
+}
+
+pub fn convert_facet(request: FacetCounts) -> Result<Value> {
+    let FacetCounts {
+        collection_name: _,
+        key,
+        filter,
+        limit,
+        exact: _,
+        timeout: _,
+        read_consistency: _,
+        shard_key_selector,
+    } = request;
+    Ok(object! {
+        "key": key,
+        "filter": convert_filter(filter)?,
+        "limit": limit,
+        "shard_key": convert_shard_keys(shard_key_selector)?,
+    })
 }
 
 fn convert_strategy(strategy: Option<i32>) -> Result<Value> {

@@ -47,6 +47,7 @@ fn list_point_paths(method_path: &str) -> &'static [&'static [u32]] {
         "Upsert" | "UpdateVectors" => &[&[3]],
         "Delete" | "ClearPayload" => &[&[3, 1]],
         "SetPayload" | "OverwritePayload" | "DeletePayload" => &[&[3], &[5, 1]],
+        "UpdateBatch" => &[&[3, 1, 1], &[3, 7, 1]],
         "Get" | "Search" => &[&[2]],
         "SearchBatch" => &[&[2, 2]],
         "Query" | "QueryGroups" => &[&[3, 1], &[2, 2, 1]],

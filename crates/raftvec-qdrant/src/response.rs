@@ -23,6 +23,8 @@ pub struct Point<'a> {
     pub version: u64,
     /// With one, it is a `ScoredPoint`, and otherwise a `RetrievedPoint`.
     pub score: Option<f32>,
+    /// Its value at the key of `order_by`.
+    pub order_value: Option<&'a serde_json::Number>,
     /// A JSON object, or nothing.
     pub payload: &'a [u8],
     /// An item with its vectors, if they were requested.
@@ -43,6 +45,10 @@ impl Point<'_> {
         };
         let (id, vectors) = (self.id.map(format_id), self.vectors.map(format_vectors));
         let shard_key = self.shard_key.map(format_shard_key);
+        let order_value = self.order_value.map(|number| OrderValue {
+            variant: (number.as_i64().map(order_value::Variant::Int))
+                .or(number.as_f64().map(order_value::Variant::Float)),
+        });
         match self.score {
             Some(score) => ScoredPoint {
                 id,
@@ -51,7 +57,8 @@ impl Point<'_> {
                 version: self.version,
                 vectors,
                 shard_key,
-                ..ScoredPoint::default()
+                order_value,
+                prefetch: Vec::new(),
             }
             .encode(output),
             None => RetrievedPoint {
@@ -59,7 +66,7 @@ impl Point<'_> {
                 payload,
                 vectors,
                 shard_key,
-                order_value: None,
+                order_value,
             }
             .encode(output),
         }
@@ -81,6 +88,17 @@ pub fn encode_group_id(id: &Json) -> Vec<u8> {
         _ => group_id::Kind::StringValue(get_text(id)),
     };
     GroupId { kind: Some(kind) }.encode_to_vec()
+}
+
+/// Encodes a `FacetHit` for a string, a signed integer or a boolean.
+pub fn encode_facet_hit(value: &Json, count: u64) -> Vec<u8> {
+    let variant = Some(match (value.as_bool(), value.as_i64()) {
+        (Some(boolean), _) => facet_value::Variant::BoolValue(boolean),
+        (_, Some(integer)) => facet_value::Variant::IntegerValue(integer),
+        _ => facet_value::Variant::StringValue(get_text(value)),
+    });
+    let value = Some(FacetValue { variant });
+    FacetHit { value, count }.encode_to_vec()
 }
 
 fn get_text(json: &Json) -> String {
@@ -263,8 +281,17 @@ pub fn encode_result(route: Route, result: &Json, time: f64) -> Vec<u8> {
             }
             .encode_to_vec()
         }
-        Retrieve | Scroll | Query | QueryBatch | QueryGroups => {
-            unreachable!("{route:?} returns points")
+        WriteBatch => {
+            let result = vec![COMPLETED_UPDATE; result.as_array().map_or(0, Vec::len)];
+            UpdateBatchResponse {
+                result,
+                time,
+                usage: None,
+            }
+            .encode_to_vec()
+        }
+        Facet | Retrieve | Scroll | Query | QueryBatch | QueryGroups => {
+            unreachable!("{route:?} has a result of any size")
         }
     }
 }

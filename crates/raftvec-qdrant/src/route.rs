@@ -24,6 +24,8 @@ pub enum Route {
     OverwritePayload,
     DeletePayloadKeys,
     ClearPayload,
+    WriteBatch,
+    Facet,
     Retrieve,
     Scroll,
     Count,

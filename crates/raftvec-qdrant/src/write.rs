@@ -1,18 +1,19 @@
 //! The writes of points.
 
 use qdrant_client::qdrant::points_selector::PointsSelectorOneOf;
+use qdrant_client::qdrant::points_update_operation::{self as batch, Operation};
 use qdrant_client::qdrant::{
     ClearPayloadPoints, DeletePayloadPoints, DeletePoints, PointStruct, PointVectors,
-    PointsSelector, SetPayloadPoints, ShardKeySelector, UpdateMode, UpdatePointVectors,
-    UpsertPoints,
+    PointsSelector, SetPayloadPoints, ShardKeySelector, UpdateBatchPoints, UpdateMode,
+    UpdatePointVectors, UpsertPoints,
 };
 use raftvec_api::Result;
 use serde_json::Value;
 
 use crate::filter::convert_filter;
 use crate::value::{
-    convert_id, convert_list, convert_map, convert_optional, convert_shard_keys, object,
-    parse_enum, require_field,
+    convert_id, convert_list, convert_map, convert_optional, convert_shard_keys,
+    create_unsupported_error, object, parse_enum, require_field,
 };
 use crate::vector::DenseVectors;
 
@@ -148,4 +149,115 @@ pub fn convert_payload_clearing(request: ClearPayloadPoints) -> Result<Value> {
         timeout: _,
     } = request;
     convert_selection(points, shard_key_selector)
+}
+
+pub fn convert_batch(request: UpdateBatchPoints, dense: &mut DenseVectors) -> Result<Value> {
+    let UpdateBatchPoints {
+        collection_name: _,
+        wait: _,
+        operations,
+        ordering: _,
+        timeout: _,
+    } = request;
+    let operations = convert_list("operations", operations, |element| {
+        let (name, body) = convert_operation(require_field("operation", element.operation)?, dense);
+        Ok(Value::from_iter([(name, body?)]))
+    });
+    Ok(object! {"operations": operations?})
+}
+
+/// Returns the operation's name in the REST API, and its body.
+fn convert_operation(
+    operation: Operation,
+    dense: &mut DenseVectors,
+) -> (&'static str, Result<Value>) {
+    match operation {
+        Operation::Upsert(batch::PointStructList {
+            points,
+            shard_key_selector,
+            update_filter,
+            update_mode,
+        }) => {
+            let request = UpsertPoints {
+                points,
+                shard_key_selector,
+                update_filter,
+                update_mode,
+                ..UpsertPoints::default()
+            };
+            ("upsert", convert_upsert(request, dense))
+        }
+        Operation::UpdateVectors(batch::UpdateVectors {
+            points,
+            shard_key_selector,
+            update_filter,
+        }) => {
+            let request = UpdatePointVectors {
+                points,
+                shard_key_selector,
+                update_filter,
+                ..UpdatePointVectors::default()
+            };
+            ("update_vectors", convert_vector_update(request, dense))
+        }
+        Operation::SetPayload(batch::SetPayload {
+            payload,
+            points_selector,
+            shard_key_selector,
+            key,
+        }) => {
+            let request = SetPayloadPoints {
+                payload,
+                points_selector,
+                shard_key_selector,
+                key,
+                ..SetPayloadPoints::default()
+            };
+            ("set_payload", convert_payload_change(request))
+        }
+        Operation::OverwritePayload(batch::OverwritePayload {
+            payload,
+            points_selector,
+            shard_key_selector,
+            key,
+        }) => {
+            let request = SetPayloadPoints {
+                payload,
+                points_selector,
+                shard_key_selector,
+                key,
+                ..SetPayloadPoints::default()
+            };
+            ("overwrite_payload", convert_payload_change(request))
+        }
+        Operation::DeletePayload(batch::DeletePayload {
+            keys,
+            points_selector,
+            shard_key_selector,
+        }) => {
+            let request = DeletePayloadPoints {
+                keys,
+                points_selector,
+                shard_key_selector,
+                ..DeletePayloadPoints::default()
+            };
+            ("delete_payload", convert_key_deletion(request))
+        }
+        Operation::DeletePoints(batch::DeletePoints {
+            points,
+            shard_key_selector,
+        }) => ("delete", convert_selection(points, shard_key_selector)),
+        Operation::ClearPayload(batch::ClearPayload {
+            points,
+            shard_key_selector,
+        }) => (
+            "clear_payload",
+            convert_selection(points, shard_key_selector),
+        ),
+        Operation::DeleteDeprecated(points) => ("delete", convert_selection(Some(points), None)),
+        Operation::ClearPayloadDeprecated(points) => {
+            ("clear_payload", convert_selection(Some(points), None))
+        }
+        Operation::DeleteVectors(_) => ("", Err(create_unsupported_error("delete_vectors"))),
+    }
 }

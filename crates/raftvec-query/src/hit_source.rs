@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use raftvec_api::limits::{MAX_K, MAX_PREFETCHED_HIT_COUNT};
 use raftvec_api::{
-    Candidates, Error, Filter, Hit, ItemId, Metric, Projection, Query, QueryCursor, Result, Scroll,
-    Vector,
+    Candidates, Error, Filter, Hit, ItemId, Metric, Number, Order, OrderedScroll, Projection,
+    Query, QueryCursor, Result, Scroll, Vector,
 };
 use raftvec_client::{Session, reserve_query_copies};
 
@@ -27,6 +27,8 @@ pub struct TenantHit {
     pub tenant_index: usize,
     /// The item and its score.
     pub hit: Hit,
+    /// The item's value at the key of [`crate::QueryPlan::order`].
+    pub order_value: Option<Number>,
 }
 
 impl TenantHit {
@@ -66,6 +68,8 @@ pub struct HitSource {
     pub tenants: Vec<Session>,
     /// Without one, the hits are in id order. It has only what scores the hits, and the prefetches.
     pub query: Option<Query>,
+    /// Without a query: replaces the id order.
+    pub order: Option<Order>,
     pub filter: Option<Filter>,
     /// Each with the index of its tenant.
     pub excluded_ids: Vec<(usize, ItemId)>,
@@ -141,9 +145,12 @@ impl HitSource {
         while let Some(RankedHits { hits, metric }) = parts.try_next().await? {
             merged.metric = metric;
             merged.hits.extend(hits);
-            merged
-                .hits
-                .sort_by(|left, right| left.compare_rank(right, metric));
+            merged.hits.sort_by(|left, right| {
+                let compare_values =
+                    |order: &Order| order.compare_values(left.order_value, right.order_value);
+                (self.order.as_ref().map_or(Ordering::Equal, compare_values))
+                    .then_with(|| left.compare_rank(right, metric))
+            });
             merged.hits.truncate(count as usize);
         }
         Ok(merged)
@@ -173,9 +180,11 @@ impl HitSource {
             candidates.add_result(query, tenant_index, result)?;
         }
         let (hits, metric) = candidates.rank_hits(query)?;
-        let hits = hits
-            .into_iter()
-            .map(|(tenant_index, hit)| TenantHit { tenant_index, hit });
+        let hits = hits.into_iter().map(|(tenant_index, hit)| TenantHit {
+            tenant_index,
+            hit,
+            order_value: None,
+        });
         Ok(RankedHits {
             hits: hits.collect(),
             metric: Some(metric),
@@ -295,6 +304,25 @@ impl HitSource {
     ) -> Result<RankedHits> {
         let session = self.get_session(tenant_index)?;
         let query = self.build_query(tenant_index, count, condition);
+        if self.order.is_some() {
+            let scroll = OrderedScroll {
+                order: self.order.clone(),
+                limit: count,
+                filter: query.filter,
+                projection: Some(self.projection.clone()),
+            };
+            let entries = Box::pin(session.scroll_in_order(scroll)).await?;
+            let hits = Vec::from_iter(entries.into_iter().map(|entry| TenantHit {
+                tenant_index,
+                hit: Hit {
+                    item: entry.item,
+                    score: SCORE_WITHOUT_QUERY,
+                    ..Hit::default()
+                },
+                order_value: entry.value,
+            }));
+            return Ok(RankedHits { hits, metric: None });
+        }
         let (hits, metric) = if self.query.is_some() {
             let result = session.query(query).await?;
             let (metric, mut hits) = (result.metric(), result.hits);
@@ -308,7 +336,11 @@ impl HitSource {
                 None,
             )
         };
-        let hits = Vec::from_iter(hits.into_iter().map(|hit| TenantHit { tenant_index, hit }));
+        let hits = Vec::from_iter(hits.into_iter().map(|hit| TenantHit {
+            tenant_index,
+            hit,
+            order_value: None,
+        }));
         Ok(RankedHits { hits, metric })
     }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use raftvec_api::limits::MAX_K;
 use raftvec_api::{
-    Error, Filter, ItemId, Projection, QueryCursor, Ranking, Result, SparseVector, Vector,
+    Error, Filter, ItemId, Order, Projection, QueryCursor, Ranking, Result, SparseVector, Vector,
 };
 
 /// The number of hits or groups of a request without a limit.
@@ -15,6 +15,8 @@ pub const DEFAULT_LIMIT: u32 = 10;
 pub struct QueryPlan {
     /// Without one, the hits are in id order.
     pub scoring: Option<Scoring>,
+    /// Instead of `scoring`: orders the hits by a payload key.
+    pub order: Option<Order>,
     /// If there are any, their hits are the only candidates.
     pub prefetch: Vec<Prefetch>,
     /// Selects hits that are not near each other.
@@ -54,15 +56,26 @@ pub enum Scoring {
     SparseVector(Box<SparseVector>),
     /// A fusion or a formula, which needs a prefetch.
     Ranking(Box<Ranking>),
-    /// The stored vector of an item, which is not itself a hit.
-    Item {
-        /// It must exist in exactly one of the query's tenants.
-        id: ItemId,
+    /// The mean of the positive examples, plus its difference from the mean of the negative ones. An
+    /// item that is an example is not a hit. A single item's vector may also be sparse.
+    Examples {
+        /// At least one.
+        positive: Vec<Example>,
+        /// May be empty.
+        negative: Vec<Example>,
         /// The name of the generation or the sparse field.
         generation: String,
         /// As in [`Vector::model`].
         model: String,
     },
+}
+
+/// A vector of [`Scoring::Examples`].
+pub enum Example {
+    /// A dense vector of the request.
+    Vector(Vector),
+    /// The stored vector of an item, which must exist in exactly one of the query's tenants.
+    Item(ItemId),
 }
 
 /// The parameters of maximal marginal relevance.
@@ -104,6 +117,9 @@ impl QueryPlan {
             .map_err(|error| error.add_context("query"))?;
         if self.scoring.is_none() && self.score_threshold.is_some() {
             return Err(Error::invalid_argument("score_threshold needs a query"));
+        }
+        if self.order.is_some() && !self.prefetch.is_empty() {
+            return Err(Error::invalid_argument("order_by takes no prefetch"));
         }
         if !self.prefetch.is_empty() && (self.scoring.is_none() || self.search_after.is_some()) {
             return Err(Error::invalid_argument(

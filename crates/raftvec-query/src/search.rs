@@ -59,6 +59,7 @@ impl Search {
                 tenants,
                 cursor: cursor.transpose()?,
                 query,
+                order: plan.order,
                 filter: plan.filter,
                 excluded_ids: Vec::new(),
                 is_exact: plan.is_exact,
@@ -161,9 +162,13 @@ impl Search {
         caller: &Caller,
         grouping: Grouping,
     ) -> Result<GroupsResult> {
-        if self.mmr.is_some() || self.offset > 0 || self.source.cursor.is_some() {
+        if self.mmr.is_some()
+            || self.offset > 0
+            || self.source.cursor.is_some()
+            || self.source.order.is_some()
+        {
             return Err(Error::invalid_argument(
-                "a grouped query takes neither mmr nor offset nor search_after",
+                "a grouped query takes neither mmr nor offset nor search_after nor order_by",
             ));
         }
         self.source.projection = self.projection.clone();

@@ -32,6 +32,7 @@ mod snapshot;
 mod sparse;
 mod stored_vector;
 mod tenant;
+mod value_reads;
 mod vector_reads;
 mod vector_row_map;
 mod view;

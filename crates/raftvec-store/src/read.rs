@@ -400,7 +400,7 @@ impl View {
 
     /// Copies an item, so that a slow client keeps no segment alive. Successive payloads share
     /// allocations through `buffer`.
-    fn project_item(
+    pub(crate) fn project_item(
         &self,
         location: Location,
         projection: Option<&Projection>,

@@ -77,6 +77,7 @@ impl<'a> Dependencies<'a> {
                 Selection::Filter(filter) => (Some(filter), None),
                 Selection::Ids(list) => (None, Some(list.ids.iter().collect())),
             },
+            _ if operation.is_replacement() => (operation.find_filter(), None),
             Operation::ConditionalUpsert(upsert) => {
                 let ids = upsert.items.iter().flat_map(|item| &item.id);
                 (Some(upsert.condition.as_ref()?), Some(ids.collect()))
@@ -212,6 +213,12 @@ impl View {
         match operation {
             Operation::DeleteByFilter(_) | Operation::DeleteTenant(_) => {
                 prepared.plan.is_bulk = matches.len() > STEP_DELETED_COUNT;
+            }
+            _ if operation.is_replacement() && matches.len() > STEP_DELETED_COUNT => {
+                prepared.plan.refusal = Some(Error::invalid_argument(format!(
+                    "the filter matches {} items on one shard, but a write that also upserts can delete at most {STEP_DELETED_COUNT}; send the delete in a request of its own",
+                    matches.len()
+                )));
             }
             Operation::EditPayload(edit) => {
                 let editor =

@@ -2,7 +2,7 @@
 
 use crate::generation_change::Kind;
 use crate::{
-    CLUSTER_VERSION_4, CollectionSpec, ConditionalUpsert, Result, Upsert, Vector,
+    CLUSTER_VERSION_4, CollectionSpec, ConditionalUpsert, Filter, Result, Upsert, Vector,
     check_cluster_version, read_request, write_request,
 };
 
@@ -12,10 +12,34 @@ fn has_model<'a>(vectors: impl IntoIterator<Item = &'a Vector>) -> bool {
     vectors.into_iter().any(|vector| !vector.model.is_empty())
 }
 
+impl Filter {
+    /// Refuses the filter if a node of `cluster_version` does not know one of its conditions.
+    pub(super) fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
+        use crate::filter::Kind::{MatchText, MinShould, Nested, ValuesCount};
+        let feature = match self.kind {
+            _ if cluster_version >= CLUSTER_VERSION_4 => return Ok(()),
+            Some(MinShould(_)) => "min_should",
+            Some(MatchText(_)) => "a match of text",
+            Some(Nested(_)) => "nested",
+            Some(ValuesCount(_)) => "values_count",
+            _ => {
+                return (self.get_operands().iter())
+                    .try_for_each(|operand| operand.check_cluster_version(cluster_version));
+            }
+        };
+        check_cluster_version(feature, CLUSTER_VERSION_4, cluster_version)
+    }
+}
+
 impl read_request::Operation {
     /// Refuses the read if a node of `cluster_version` would answer another one.
     pub fn check_cluster_version(&self, cluster_version: u32) -> Result<()> {
+        if let Some(filter) = self.find_filter() {
+            filter.check_cluster_version(cluster_version)?;
+        }
         let feature = match self {
+            Self::Facet(_) => "a facet",
+            Self::OrderedScroll(_) => "order_by",
             Self::Query(query) if query.search_after.is_some() => "search_after",
             Self::Query(query) if has_model(&query.vector) => MODEL_FEATURE,
             Self::Query(query) if query.sparse_vector.is_some() => "a sparse vector",

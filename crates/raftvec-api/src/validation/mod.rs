@@ -38,6 +38,7 @@ impl WriteRequest {
             0..=MAX_REQUEST_BYTES,
         )?;
         target.check_documents_embedded(|| operation.has_document())?;
+        (operation.find_filter()).map_or(Ok(()), Filter::check_deterministic)?;
         match operation {
             Operation::Upsert(upsert) => check_batch("items", &upsert.items, Item::validate),
             Operation::Delete(list) => check_batch("ids", &list.ids, ItemId::validate),
@@ -56,7 +57,13 @@ impl WriteRequest {
                 check_name("tenant", &target.tenant, 1)?;
                 declaration.validate()
             }
-            Operation::DeleteTenant(deletion) => check_filter(deletion.remainder.as_ref()),
+            Operation::DeleteTenant(deletion) => {
+                deletion
+                    .remainder
+                    .iter()
+                    .try_for_each(Filter::check_deterministic)?;
+                check_filter(deletion.remainder.as_ref())
+            }
             Operation::MoveTenant(request) => request.validate(),
             Operation::MoveStep(step) => step.validate(target),
             Operation::RecordRefusal(_) => {
@@ -112,6 +119,20 @@ impl ReadRequest {
                 check_filter(scroll.filter.as_ref())
             }
             Operation::Count(count) => check_filter(count.filter.as_ref()),
+            Operation::Facet(facet) => {
+                PayloadPath::parse(&facet.key)?;
+                check_range("limit", facet.limit as usize, 1..=MAX_FACET_VALUE_COUNT)?;
+                check_filter(facet.filter.as_ref())
+            }
+            Operation::OrderedScroll(scroll) => {
+                require_field("order", scroll.order.as_ref())?.compile()?;
+                check_range("limit", scroll.limit as usize, 1..=MAX_BATCH_ITEM_COUNT)?;
+                scroll
+                    .projection
+                    .iter()
+                    .try_for_each(Projection::validate)?;
+                check_filter(scroll.filter.as_ref())
+            }
             Operation::Describe(_) => Ok(()),
             Operation::ExportRows(export) => export.validate(&self.target),
             Operation::ListPlacements(query) => query.validate(&self.target),
@@ -194,7 +215,14 @@ impl write_request::Operation {
 impl ConditionalUpsert {
     fn validate(&self) -> Result<()> {
         check_enum::<UpsertMode>("mode", self.mode)?;
-        check_filter(self.condition.as_ref())?;
+        if self.delete_filter.is_some()
+            && (self.condition.is_some() || self.mode() != UpsertMode::InsertOrUpdate)
+        {
+            return Err(Error::invalid_argument(
+                "delete_filter takes neither a condition nor a mode",
+            ));
+        }
+        check_filter(self.condition.as_ref().or(self.delete_filter.as_ref()))?;
         check_batch("items", &self.items, Item::validate)
     }
 }

@@ -4,9 +4,9 @@ use super::field_checks::{check_batch, check_distinct, check_name, check_range, 
 use crate::limits::{MAX_BATCH_ITEM_COUNT, MAX_SHARD_COUNT};
 use crate::write_request::Operation;
 use crate::{
-    CLUSTER_VERSION_4, Filter, IdSlices, Item, ItemId, MoveStep, MoveTenant, PayloadEdit, Result,
-    RowExport, Target, UpsertMode, check_cluster_version, check_min_cluster_version, move_step,
-    payload_edit,
+    CLUSTER_VERSION_4, DeleteTenant, Filter, IdSlices, Item, ItemId, MoveStep, MoveTenant,
+    PayloadEdit, Result, RowExport, Target, UpsertMode, check_cluster_version,
+    check_min_cluster_version, move_step, payload_edit,
 };
 
 impl Operation {
@@ -16,7 +16,18 @@ impl Operation {
         if cluster_version < CLUSTER_VERSION_4 && self.iter_sparse_vectors().next().is_some() {
             return check_cluster_version("a sparse vector", CLUSTER_VERSION_4, cluster_version);
         }
+        if let Some(filter) = self.find_filter() {
+            filter.check_cluster_version(cluster_version)?;
+        }
         match self {
+            Self::DeleteTenant(DeleteTenant {
+                remainder: Some(filter),
+            }) => filter.check_cluster_version(cluster_version),
+            _ if self.is_replacement() => check_cluster_version(
+                "a delete and an upsert in one write",
+                CLUSTER_VERSION_4,
+                cluster_version,
+            ),
             Self::MoveStep(step) => step.check_cluster_version(cluster_version),
             Self::ConditionalUpsert(upsert)
                 if matches!(
@@ -37,6 +48,11 @@ impl Operation {
             }
             _ => self.check_model_version(cluster_version),
         }
+    }
+
+    /// Returns whether the operation deletes by filter and upserts.
+    pub fn is_replacement(&self) -> bool {
+        matches!(self, Self::ConditionalUpsert(upsert) if upsert.delete_filter.is_some())
     }
 
     /// Returns whether a shard only checks the operation.
@@ -70,7 +86,9 @@ impl Operation {
                 selection: Some(payload_edit::Selection::Filter(filter)),
                 ..
             }) => Some(filter),
-            Self::ConditionalUpsert(upsert) => upsert.condition.as_ref(),
+            Self::ConditionalUpsert(upsert) => {
+                upsert.condition.as_ref().or(upsert.delete_filter.as_ref())
+            }
             Self::UpdateVectors(update) => update.condition.as_ref(),
             _ => None,
         }
@@ -83,6 +101,8 @@ impl crate::read_request::Operation {
         match self {
             Self::Query(query) => query.filter.as_ref(),
             Self::Scroll(scroll) => scroll.filter.as_ref(),
+            Self::OrderedScroll(scroll) => scroll.filter.as_ref(),
+            Self::Facet(facet) => facet.filter.as_ref(),
             Self::Count(count) => count.filter.as_ref(),
             _ => None,
         }

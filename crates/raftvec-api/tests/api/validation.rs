@@ -147,3 +147,46 @@ fn invalid_collection_is_refused() {
         "appears twice",
     );
 }
+
+#[test]
+fn new_conditions_and_operations_need_cluster_version_4() {
+    use raftvec_api::{ConditionalUpsert, Count, Filter, filter, read_request, write_request};
+    let kinds = [
+        filter::Kind::Nested(Default::default()),
+        filter::Kind::ValuesCount(Default::default()),
+        filter::Kind::MinShould(Default::default()),
+        filter::Kind::MatchText(Default::default()),
+    ];
+    let filters = kinds.map(|kind| Filter::and([!Filter::from(kind)]));
+    let replacement = ConditionalUpsert {
+        delete_filter: Some(Filter::and([])),
+        ..Default::default()
+    };
+    let deletes = filters
+        .clone()
+        .map(write_request::Operation::DeleteByFilter);
+    for write in deletes
+        .into_iter()
+        .chain([write_request::Operation::ConditionalUpsert(replacement)])
+    {
+        assert_eq!(
+            [3, 4].map(|version| write.check_cluster_version(version).is_ok()),
+            [false, true]
+        );
+    }
+    let counts = filters.map(|filter| {
+        read_request::Operation::Count(Count {
+            filter: Some(filter),
+        })
+    });
+    let new_reads = [
+        read_request::Operation::Facet(Default::default()),
+        read_request::Operation::OrderedScroll(Default::default()),
+    ];
+    for read in counts.into_iter().chain(new_reads) {
+        assert_eq!(
+            [3, 4].map(|version| read.check_cluster_version(version).is_ok()),
+            [false, true]
+        );
+    }
+}

@@ -7,8 +7,9 @@ use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{
-    Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, Query, QueryResult,
-    ReadResponse, Result, Scroll, SessionToken, TenantStatus, WriteResponse,
+    Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, OrderedItems, OrderedScroll,
+    Query, QueryResult, ReadResponse, Result, Scroll, SessionToken, TenantStatus, ValueCounter,
+    ValueCounts, WriteResponse, require_field,
 };
 
 const MAX_PAGE_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -25,6 +26,8 @@ macro_rules! define_extractors {
 }
 
 define_extractors! {
+    extract_value_counts: ValueCounts => ValueCounts,
+    extract_ordered_items: OrderedItems => OrderedItems,
     extract_query_result: Query => QueryResult,
     extract_page: Page => ItemPage,
     extract_count: Count => u64,
@@ -137,6 +140,19 @@ pub(crate) fn merge_read_results(
             return Err(Error::invalid_argument("target.route is missing"));
         }
         Operation::Count(_) => ReadResult::Count(responses.map(extract_count).sum::<Result<_>>()?),
+        Operation::Facet(facet) => {
+            let mut counter = ValueCounter::default();
+            for response in responses {
+                counter.add_counts(extract_value_counts(response)?.counts);
+            }
+            ReadResult::ValueCounts(counter.into_counts(facet.limit))
+        }
+        Operation::OrderedScroll(scroll) => {
+            let pages = responses
+                .map(extract_ordered_items)
+                .collect::<Result<_>>()?;
+            ReadResult::OrderedItems(merge_ordered_items(pages, scroll)?)
+        }
         Operation::Describe(_) => {
             let parts = responses
                 .map(extract_description)
@@ -177,6 +193,28 @@ fn merge_hits(mut parts: Vec<QueryResult>, query: &Query) -> QueryResult {
     merged
 }
 
+fn merge_ordered_items(pages: Vec<OrderedItems>, scroll: &OrderedScroll) -> Result<OrderedItems> {
+    let order = require_field("order", scroll.order.as_ref())?;
+    let mut items = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
+    items.sort_by(|left, right| {
+        let [left_id, right_id] =
+            [left, right].map(|entry| entry.item.as_ref().map(|item| &item.id));
+        (order.compare_values(left.value, right.value)).then(left_id.cmp(&right_id))
+    });
+    items.truncate(scroll.limit as usize);
+    let page = OrderedItems { items };
+    check_page_size(page.encoded_len(), scroll.limit).map(|()| page)
+}
+
+fn check_page_size(page_bytes: usize, limit: u32) -> Result<()> {
+    if page_bytes <= MAX_MESSAGE_BYTES {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "the response for limit={limit} exceeds {MAX_MESSAGE_BYTES} bytes; request fewer results, or omit payloads or vectors"
+    )))
+}
+
 fn order_by_ids(pages: Vec<ItemPage>, ids: &[ItemId]) -> ItemPage {
     let items_by_id: HashMap<_, _> = pages
         .iter()
@@ -208,12 +246,7 @@ fn merge_scroll_pages(pages: Vec<ItemPage>, scroll: &Scroll) -> Result<ItemPage>
             scroll.fills_page || page_bytes <= MAX_PAGE_BYTES
         })
         .count();
-    if page_bytes > MAX_MESSAGE_BYTES {
-        return Err(Error::invalid_argument(format!(
-            "the response for limit={} exceeds {MAX_MESSAGE_BYTES} bytes; request fewer results, or omit payloads or vectors",
-            scroll.limit
-        )));
-    }
+    check_page_size(page_bytes, scroll.limit)?;
     let next_id = items
         .drain(item_count..)
         .next()

@@ -15,10 +15,10 @@ use std::sync::LazyLock;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use prost::Message;
-use raftvec_api::limits::MAX_MESSAGE_BYTES;
+use raftvec_api::limits::{MAX_FACET_VALUE_COUNT, MAX_MESSAGE_BYTES};
 use raftvec_api::read_request::Operation;
 use raftvec_api::{
-    Count, Describe, Description, Filter, Get, ItemId, Projection, Query, ReadRequest,
+    Count, Describe, Description, Facet, Filter, Get, ItemId, Projection, Query, ReadRequest,
     ReadResponse, Result, Scroll, SessionToken, read_response,
 };
 use raftvec_resources::Reservation;
@@ -92,6 +92,7 @@ impl<'a> Reader<'a> {
                 shard_count.min(get.ids.len()),
             ),
             Operation::Scroll(scroll) => (scroll.projection.as_ref(), None, shard_count),
+            Operation::OrderedScroll(scroll) => (scroll.projection.as_ref(), None, shard_count),
             _ => (None, None, shard_count),
         };
         let _reservation = reserve_read_copies(
@@ -204,6 +205,11 @@ impl<'a> Reader<'a> {
                 let shard_query = build_shard_query(query, self.route.shard_indexes.len());
                 self.route.broadcast(&Operation::Query(shard_query))
             }
+            // A value can be frequent in total, and among the first on no shard.
+            Operation::Facet(facet) => self.route.broadcast(&Operation::Facet(Facet {
+                limit: MAX_FACET_VALUE_COUNT as u32,
+                ..facet.clone()
+            })),
             _ => self.route.broadcast(operation),
         }
     }

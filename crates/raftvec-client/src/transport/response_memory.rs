@@ -21,6 +21,7 @@ pub(crate) fn reserve_items(operation: &Operation) -> Result<Option<Reservation<
     let item_count = match operation {
         Operation::Get(get) => get.ids.len(),
         Operation::Scroll(scroll) => scroll.limit as usize,
+        Operation::OrderedScroll(scroll) => scroll.limit as usize,
         _ => 0,
     };
     let reserve =

@@ -8,6 +8,7 @@ pub(crate) mod sequence_fence;
 pub(crate) mod write_id;
 pub(crate) mod write_layouts;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -111,17 +112,7 @@ impl Writer<'_> {
                 |entry| entry.id.as_ref(),
                 |vectors| Operation::Backfill(Backfill { vectors }),
             ),
-            Operation::ConditionalUpsert(upsert) => route.split_by_id(
-                &upsert.items,
-                |item| item.id.as_ref(),
-                |items| {
-                    Operation::ConditionalUpsert(ConditionalUpsert {
-                        items,
-                        condition: upsert.condition.clone(),
-                        mode: upsert.mode,
-                    })
-                },
-            ),
+            Operation::ConditionalUpsert(upsert) => self.split_conditional_upsert(upsert),
             Operation::UpdateVectors(update) => route.split_by_id(
                 &update.items,
                 |item| item.id.as_ref(),
@@ -152,6 +143,31 @@ impl Writer<'_> {
             ),
             _ => route.broadcast(operation),
         }
+    }
+
+    /// With a `delete_filter`, every shard gets a part, in the order of the layout.
+    fn split_conditional_upsert(&self, upsert: &ConditionalUpsert) -> Vec<(u32, Operation)> {
+        let build_part = |items| {
+            Operation::ConditionalUpsert(ConditionalUpsert {
+                items,
+                condition: upsert.condition.clone(),
+                mode: upsert.mode,
+                delete_filter: upsert.delete_filter.clone(),
+            })
+        };
+        let parts = (self.route).split_by_id(&upsert.items, |item| item.id.as_ref(), build_part);
+        if upsert.delete_filter.is_none() {
+            return parts;
+        }
+        let mut parts = BTreeMap::from_iter(parts);
+        Vec::from_iter(self.route.shard_indexes.iter().map(|index| {
+            (
+                *index,
+                parts
+                    .remove(index)
+                    .unwrap_or_else(|| build_part(Vec::new())),
+            )
+        }))
     }
 
     pub async fn write_parts(&self, parts: &[(u32, Operation)]) -> PartResults {

@@ -32,7 +32,11 @@ pub(crate) async fn check_preconditions(route: &Route<'_>, operation: &Operation
         Operation::Upsert(Upsert { items })
         | Operation::ConditionalUpsert(ConditionalUpsert { items, .. }) => {
             let items = Vec::from_iter(items.iter().map(|item| (&item.id, &item.vectors[..])));
-            check_batch(route, &items, true).await
+            match operation.is_replacement() {
+                // A shard without any of the items would delete, although the others refuse them.
+                true => check_items(route, &items, true).await,
+                false => check_batch(route, &items, true).await,
+            }
         }
         Operation::UpdateVectors(UpdateVectors { items, .. }) => {
             let items = Vec::from_iter(items.iter().map(|item| (&item.id, &item.vectors[..])));
@@ -132,6 +136,14 @@ async fn check_batch(
     {
         return Ok(());
     }
+    check_items(route, items, requires_active_generations).await
+}
+
+async fn check_items(
+    route: &Route<'_>,
+    items: &[(&Option<ItemId>, &[Vector])],
+    requires_active_generations: bool,
+) -> Result<()> {
     let generations = fetch_description(route).await?.generations;
     items.iter().try_for_each(|&(id, vectors)| {
         check_vectors(&generations, vectors, requires_active_generations).map_err(|error| {

@@ -148,7 +148,8 @@ fn exclude_ids(mut operation: Operation, slices: IdSlices) -> Operation {
     match &mut operation {
         Operation::Upsert(upsert) => upsert.items.retain(|item| is_kept(item.id.as_ref())),
         Operation::ConditionalUpsert(upsert) => {
-            upsert.items.retain(|item| is_kept(item.id.as_ref()))
+            upsert.items.retain(|item| is_kept(item.id.as_ref()));
+            upsert.delete_filter.iter_mut().for_each(restrict_filter);
         }
         Operation::UpdateVectors(update) => update.items.retain(|item| is_kept(item.id.as_ref())),
         Operation::Backfill(backfill) => {

@@ -1,12 +1,23 @@
 //! Qdrant's filter language.
 
 use raftvec_api::filter::Kind;
-use raftvec_api::{DatetimeRangeCondition, Filter, MatchValue, Number, RangeCondition};
+use raftvec_api::{
+    DatetimeRangeCondition, Filter, MatchValue, MinShouldCondition, NestedCondition, Number,
+    RangeCondition, TextCondition, TextMode,
+};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::bounded::Bounded;
 use super::{PointId, describe_mismatch};
+
+const TEXT_MODES: [(&str, TextMode); 5] = [
+    ("text", TextMode::AllWords),
+    ("text_any", TextMode::AnyWord),
+    ("phrase", TextMode::Phrase),
+    ("prefix", TextMode::Prefix),
+    ("substring", TextMode::Substring),
+];
 
 pub(super) type ParseResult<T> = Result<T, String>;
 /// The limit allows a `has_id` condition with 100,000 UUIDs.
@@ -85,11 +96,35 @@ fn parse_clauses(value: &Value) -> ParseResult<Filter> {
                 operands.extend(conditions.map(|list| combine_filters(list, Filter::or)));
             }
             "min_should" if clause.is_null() => {}
+            "min_should" => operands
+                .push(parse_min_should(clause).map_err(|message| format!("{name}: {message}"))?),
             _ if clause.is_null() => return Err(format!("{name:?} is null")),
             _ => return Err(format!("{name:?} is not supported in a filter")),
         }
     }
     Ok(combine_filters(operands, Filter::and))
+}
+
+fn parse_min_should(value: &Value) -> ParseResult<Filter> {
+    let [("conditions", conditions), ("min_count", min_count)] = list_fields(value)?[..] else {
+        return Err(describe_mismatch(value, "conditions and min_count"));
+    };
+    Ok(Kind::MinShould(MinShouldCondition {
+        filters: parse_list(conditions, parse_condition)?,
+        min_count: u32::deserialize(min_count).map_err(|error| format!("min_count: {error}"))?,
+    })
+    .into())
+}
+
+fn parse_nested(value: &Value) -> ParseResult<Filter> {
+    let [("filter", filter), ("key", key)] = list_fields(value)?[..] else {
+        return Err(describe_mismatch(value, "key and filter"));
+    };
+    Ok(Kind::Nested(Box::new(NestedCondition {
+        key: parse_string(key, "key")?.to_owned(),
+        filter: Some(Box::new(parse_clauses(filter)?)),
+    }))
+    .into())
 }
 
 pub(super) fn parse_condition(value: &Value) -> ParseResult<Filter> {
@@ -102,6 +137,9 @@ pub(super) fn parse_condition(value: &Value) -> ParseResult<Filter> {
         }
         [("is_empty", field)] => parse_string(&field["key"], "is_empty.key").map(Filter::is_empty),
         [("is_null", field)] => parse_string(&field["key"], "is_null.key").map(Filter::is_null),
+        [("nested", nested)] => {
+            parse_nested(nested).map_err(|message| format!("nested: {message}"))
+        }
         _ if value.get("key").is_some() => parse_field_condition(value),
         _ => parse_clauses(value),
     }
@@ -120,8 +158,19 @@ fn parse_field_condition(value: &Value) -> ParseResult<Filter> {
     match fields[..] {
         [("match", condition)] => parse_match(key, condition),
         [("range", condition)] => parse_range(key, condition),
+        [("values_count", bounds)] => parse_bounds(key, bounds)
+            .map(|range| Kind::ValuesCount(range).into())
+            .map_err(|error| format!("values_count: {error}")),
+        [("is_empty", Value::Bool(true))] => Ok(Filter::is_empty(key)),
+        [("is_empty", Value::Bool(false))] => Ok(!Filter::is_empty(key)),
+        [("is_null", Value::Bool(true))] => Ok(Filter::is_null(key)),
+        [("is_null", Value::Bool(false))] => Ok(!Filter::is_null(key)),
+        [("is_empty" | "is_null", other)] => Err(describe_mismatch(other, "a boolean")),
         [(name, _)] => Err(format!("{name:?} is not supported")),
-        _ => Err(describe_mismatch(value, "either match or range")),
+        _ => Err(describe_mismatch(
+            value,
+            "one of match, range, values_count, is_empty and is_null",
+        )),
     }
     .map_err(|message| format!("key {key:?}: {message}"))
 }
@@ -137,8 +186,22 @@ fn parse_match(key: &str, condition: &Value) -> ParseResult<Filter> {
             key,
             parse_list(values, parse_match_value)?,
         )),
+        [(name, text)]
+            if let Some(&(_, mode)) = TEXT_MODES.iter().find(|(other, _)| *other == name) =>
+        {
+            let (key, text) = (key.to_owned(), parse_string(text, name)?.to_owned());
+            Ok(Kind::MatchText(TextCondition {
+                key,
+                text,
+                mode: mode.into(),
+            })
+            .into())
+        }
         [(name, _)] => Err(format!("match.{name} is not supported")),
-        _ => Err(describe_mismatch(condition, "one of value, any and except")),
+        _ => Err(describe_mismatch(
+            condition,
+            "one kind of match, such as value or any",
+        )),
     }
 }
 
@@ -175,18 +238,21 @@ fn parse_range(key: &str, condition: &Value) -> ParseResult<Filter> {
         })
         .into());
     }
-    let Range { gt, gte, lt, lte } = Range::deserialize(condition).map_err(describe_error)?;
-    Ok(Kind::Range(RangeCondition {
+    Ok(Kind::Range(parse_bounds(key, condition).map_err(describe_error)?).into())
+}
+
+fn parse_bounds(key: &str, bounds: &Value) -> serde_json::Result<RangeCondition> {
+    let Range { gt, gte, lt, lte } = Range::deserialize(bounds)?;
+    Ok(RangeCondition {
         key: key.to_owned(),
         gt: gt.and_then(convert_number),
         gte: gte.and_then(convert_number),
         lt: lt.and_then(convert_number),
         lte: lte.and_then(convert_number),
     })
-    .into())
 }
 
-fn convert_number(number: serde_json::Number) -> Option<Number> {
+pub(super) fn convert_number(number: serde_json::Number) -> Option<Number> {
     number
         .as_u64()
         .map(Number::from)
@@ -223,7 +289,7 @@ mod tests {
     }
 
     fn generate_json() -> impl Strategy<Value = Value> {
-        let names = "must|should|must_not|key|match|range|value|any|except|gt|has_id|has_vector|is_empty|is_null";
+        let names = "must|should|must_not|key|match|range|value|any|except|gt|has_id|has_vector|is_empty|is_null|nested|filter|min_should|conditions|min_count|values_count";
         let leaf = prop::sample::select(vec![
             json!(null),
             json!(true),

@@ -7,6 +7,7 @@ pub mod body;
 pub mod bounded;
 pub mod filter;
 pub mod generation;
+pub mod order;
 pub mod output;
 pub mod point;
 pub mod ranking;

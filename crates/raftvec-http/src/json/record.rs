@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use raftvec_api::{Hit, Item, ItemPage, KeySelection, Projection, StoredPayload};
+use raftvec_api::{Hit, Item, ItemPage, KeySelection, Number, Projection, StoredPayload};
 use raftvec_qdrant::Point;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
 use super::PointId;
 use super::bounded::Bounded;
+use super::order::format_number;
 use super::output::PackedVector;
 
 /// A tenant as the request named it. It is absent in a collection without tenants.
@@ -98,6 +99,7 @@ impl Selection {
             id: item.id.map(PointId),
             version: item.version,
             score: None,
+            order_value: None,
             shard_key: shard_key.clone(),
             payload: projection.payload.then(|| SelectedPayload {
                 json: item.payload,
@@ -139,6 +141,8 @@ pub struct Record {
     #[serde(skip_serializing_if = "Option::is_none")]
     score: Option<f32>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    order_value: Option<serde_json::Number>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     payload: Option<SelectedPayload>,
     #[serde(skip_serializing_if = "Option::is_none")]
     vector: Option<ItemVectors>,
@@ -150,6 +154,11 @@ pub struct Record {
 }
 
 impl Record {
+    pub fn with_order_value(mut self, value: Option<Number>) -> Self {
+        self.order_value = value.and_then(format_number);
+        self
+    }
+
     pub fn select_payload(&self) -> Cow<'_, [u8]> {
         let payload = self.payload.as_ref();
         payload.map_or_else(Cow::default, |payload| {
@@ -163,6 +172,7 @@ impl Record {
             id: self.id.as_ref().map(|id| &id.0),
             version: self.version,
             score: self.score,
+            order_value: self.order_value.as_ref(),
             payload,
             vectors: self.vector.as_ref().map(|vectors| &*vectors.0),
             shard_key: self.shard_key.as_deref(),

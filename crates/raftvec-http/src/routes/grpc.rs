@@ -14,7 +14,9 @@ use raftvec_api::Error;
 use raftvec_qdrant::{Route, translate_call};
 use tonic::Status;
 
-use super::{collections, generations, payload_indexes, payloads, query, reads, tenants, writes};
+use super::{
+    collections, generations, payload_indexes, payloads, query, reads, tenants, write_batch, writes,
+};
 use crate::assets::describe_version;
 use crate::context::{
     ApiRequest, Context, PathParameters, QueryParameters, RouterState, read_body,
@@ -77,6 +79,8 @@ async fn run_route(route: Route, context: Context) -> HttpResult {
         OverwritePayload => Box::pin(payloads::overwrite_payload(context)),
         DeletePayloadKeys => Box::pin(payloads::delete_payload_keys(context)),
         ClearPayload => Box::pin(payloads::clear_payload(context)),
+        WriteBatch => Box::pin(write_batch::write_batch(context)),
+        Facet => Box::pin(reads::count_values(context)),
         Retrieve => Box::pin(reads::retrieve_points(context)),
         Scroll => Box::pin(reads::scroll_points(context)),
         Count => Box::pin(reads::count_points(context)),

@@ -10,6 +10,7 @@ mod query;
 mod reads;
 mod resharding;
 mod tenants;
+mod write_batch;
 mod writes;
 
 use std::sync::Arc;
@@ -82,7 +83,7 @@ fn create_state(
 /// Serves `GET /points/{name}` for the ids that another route's static path would shadow.
 fn build_shadowed_point_routes() -> Router<Arc<RouterState>> {
     let ids = [
-        "count", "delete", "payload", "query", "scroll", "search", "vectors",
+        "batch", "count", "delete", "payload", "query", "scroll", "search", "vectors",
     ];
     ids.into_iter().fold(Router::new(), |router, id| {
         let get_point = move |mut context: Context| {
@@ -129,6 +130,8 @@ fn build_qdrant_routes() -> Router<Arc<RouterState>> {
         )
         .route("/points/payload/clear", post(payloads::clear_payload))
         .route("/points/delete", post(writes::delete_points))
+        .route("/points/batch", post(write_batch::write_batch))
+        .route("/facet", post(reads::count_values))
         .route("/points/scroll", post(reads::scroll_points))
         .route("/points/count", post(reads::count_points))
         .route("/points/query", post(query::query_points))

@@ -18,7 +18,7 @@ use crate::json::{PointId, ShardKey};
 /// The fields of all four edits.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct EditBody<'a> {
+pub struct EditBody<'a> {
     points: Option<BoundedList<PointId>>,
     filter: Option<JsonFilter>,
     shard_key: Option<ShardKey>,
@@ -28,29 +28,39 @@ struct EditBody<'a> {
     keys: Option<BoundedList<String>>,
 }
 
-/// The body's `payload`, `key` and `keys`.
-type ChangeFields = (Option<Bytes>, Option<String>, Option<Vec<String>>);
+#[derive(Clone, Copy)]
+pub enum EditKind {
+    Set,
+    Overwrite,
+    DeleteKeys,
+    Clear,
+}
 
-/// `build_change` returns `None` unless it gets the `expected_fields` and no others.
-fn parse_edit(
-    context: &Context,
-    expected_fields: &str,
-    build_change: fn(ChangeFields) -> Option<Change>,
-) -> Result<ParsedWrite> {
-    let body: EditBody = context.parse_body()?;
+pub fn convert_edit(context: &Context, kind: EditKind, body: EditBody) -> Result<ParsedWrite> {
     let selection = parse_selection(body.points, body.filter)?;
-    let fields = (
-        body.payload
-            .map(|json| copy_payload(&context.body, json))
-            .transpose()?,
-        body.key,
-        body.keys.map(|keys| keys.0),
-    );
-    let change = build_change(fields).ok_or_else(|| {
-        Error::invalid_argument(format!(
-            "of payload, key and keys, this route takes {expected_fields}"
-        ))
-    })?;
+    let payload = (body.payload.map(|json| copy_payload(&context.body, json))).transpose()?;
+    let change = match (kind, payload, body.key, body.keys) {
+        (EditKind::Set, Some(payload), key, None) => {
+            let key = key.unwrap_or_default();
+            Change::Set(SetPayload { payload, key })
+        }
+        (EditKind::Overwrite, Some(payload), None, None) => Change::Overwrite(payload),
+        (EditKind::DeleteKeys, None, None, Some(BoundedList(keys))) => {
+            Change::DeleteKeys(KeyList { keys })
+        }
+        (EditKind::Clear, None, None, None) => Change::Overwrite(Bytes::new()),
+        _ => {
+            let expected_fields = match kind {
+                EditKind::Set => "payload and optionally key",
+                EditKind::Overwrite => "only payload",
+                EditKind::DeleteKeys => "only keys",
+                EditKind::Clear => "none",
+            };
+            return Err(Error::invalid_argument(format!(
+                "of payload, key and keys, this route takes {expected_fields}"
+            )));
+        }
+    };
     let edit = PayloadEdit {
         selection: Some(selection),
         change: Some(change),
@@ -64,47 +74,28 @@ fn parse_edit(
 
 pub async fn set_payload(context: Context) -> HttpResult {
     write_body(context, |context| {
-        parse_edit(
-            context,
-            "payload and optionally key",
-            |fields| match fields {
-                (Some(payload), key, None) => {
-                    let key = key.unwrap_or_default();
-                    Some(Change::Set(SetPayload { payload, key }))
-                }
-                _ => None,
-            },
-        )
+        convert_edit(context, EditKind::Set, context.parse_body()?)
     })
     .await
 }
 
 pub async fn overwrite_payload(context: Context) -> HttpResult {
     write_body(context, |context| {
-        parse_edit(context, "only payload", |fields| match fields {
-            (Some(payload), None, None) => Some(Change::Overwrite(payload)),
-            _ => None,
-        })
+        convert_edit(context, EditKind::Overwrite, context.parse_body()?)
     })
     .await
 }
 
 pub async fn delete_payload_keys(context: Context) -> HttpResult {
     write_body(context, |context| {
-        parse_edit(context, "only keys", |fields| match fields {
-            (None, None, Some(keys)) => Some(Change::DeleteKeys(KeyList { keys })),
-            _ => None,
-        })
+        convert_edit(context, EditKind::DeleteKeys, context.parse_body()?)
     })
     .await
 }
 
 pub async fn clear_payload(context: Context) -> HttpResult {
     write_body(context, |context| {
-        parse_edit(context, "none", |fields| match fields {
-            (None, None, None) => Some(Change::Overwrite(Bytes::new())),
-            _ => None,
-        })
+        convert_edit(context, EditKind::Clear, context.parse_body()?)
     })
     .await
 }

@@ -83,9 +83,17 @@ struct HitFormat {
 
 impl HitFormat {
     fn format_hits(&self, hits: Vec<TenantHit>) -> Vec<Record> {
-        Vec::from_iter(hits.into_iter().map(|TenantHit { tenant_index, hit }| {
-            (self.selection).format_hit(hit, &self.shard_keys[tenant_index])
-        }))
+        Vec::from_iter(hits.into_iter().map(
+            |TenantHit {
+                 tenant_index,
+                 hit,
+                 order_value,
+             }| {
+                (self.selection)
+                    .format_hit(hit, &self.shard_keys[tenant_index])
+                    .with_order_value(order_value)
+            },
+        ))
     }
 
     fn format_result(&self, result: SearchResult) -> QueryResponse {

@@ -1,20 +1,28 @@
-//! Retrieve, scroll and count.
+//! Retrieve, scroll, count and facet.
 
 use std::collections::HashSet;
 
-use raftvec_api::{Error, ItemId, Scroll};
+use raftvec_api::match_value::Kind;
+use raftvec_api::{Error, Facet, ItemId, OrderedItem, OrderedScroll, Scroll};
+use raftvec_qdrant::encode_facet_hit;
 use raftvec_query::{check_vector_names, read_full_page};
-use serde::Deserialize;
-use serde_json::json;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::bounded::{Bounded, BoundedList};
 use crate::json::filter::JsonFilter;
-use crate::json::record::{Selection, VectorSelector, WithPayload, WithVector, measure_records};
-use crate::json::{Ignored, PointId, ShardKey, Unsupported};
+use crate::json::order::JsonOrder;
+use crate::json::record::{
+    RecordPage, Selection, VectorSelector, WithPayload, WithVector, measure_records,
+};
+use crate::json::{Ignored, PointId, ShardKey};
+use crate::response_format::PointsResult;
+use crate::response_writer::ResponseWriter;
 use crate::tenant_session::{ShardKeys, TenantSession};
 
+const DEFAULT_FACET_LIMIT: u32 = 10;
 const DEFAULT_SCROLL_LIMIT: u32 = 10;
 
 #[derive(Deserialize)]
@@ -74,7 +82,6 @@ pub async fn get_point(context: Context) -> HttpResult {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-#[expect(dead_code, reason = "some fields are only accepted or refused")]
 struct ScrollBody {
     shard_key: Option<ShardKeys>,
     offset: Option<PointId>,
@@ -83,7 +90,7 @@ struct ScrollBody {
     with_payload: WithPayload,
     #[serde(alias = "with_vectors")]
     with_vector: WithVector,
-    order_by: Unsupported,
+    order_by: Option<JsonOrder>,
 }
 
 pub async fn scroll_points(context: Context) -> HttpResult {
@@ -91,15 +98,48 @@ pub async fn scroll_points(context: Context) -> HttpResult {
     let selection = Selection::new(body.with_payload, body.with_vector, true);
     let tenant = TenantSession::open_one(&context, body.shard_key)?;
     check_vector_names(&tenant.session, &selection.to_projection()).await?;
-    let scroll = Scroll {
-        start_id: body.offset.map(Into::into),
-        limit: body.limit.unwrap_or(DEFAULT_SCROLL_LIMIT),
-        filter: body.filter.map(Into::into),
-        projection: Some(selection.to_projection()),
-        fills_page: true,
+    let (limit, filter) = (
+        body.limit.unwrap_or(DEFAULT_SCROLL_LIMIT),
+        body.filter.map(Into::into),
+    );
+    let projection = Some(selection.to_projection());
+    let page = match (body.order_by, body.offset) {
+        (Some(_), Some(_)) => {
+            return Err(
+                Error::invalid_argument("order_by takes no offset; use its start_from").into(),
+            );
+        }
+        (Some(JsonOrder(order)), None) => {
+            let scroll = OrderedScroll {
+                order: Some(order),
+                limit,
+                filter,
+                projection,
+            };
+            let entries = tenant.session.scroll_in_order(scroll).await?;
+            let points = Vec::from_iter(entries.into_iter().map(|OrderedItem { item, value }| {
+                (selection.format_item(item.unwrap_or_default(), &tenant.shard_key))
+                    .with_order_value(value)
+            }));
+            RecordPage {
+                points,
+                next_page_offset: None,
+            }
+        }
+        (None, offset) => {
+            let scroll = Scroll {
+                start_id: offset.map(Into::into),
+                limit,
+                filter,
+                projection,
+                fills_page: true,
+            };
+            selection.format_page(
+                read_full_page(&tenant.session, scroll).await?,
+                &tenant.shard_key,
+            )
+        }
     };
-    let page = read_full_page(&tenant.session, scroll).await?;
-    let page = selection.format_page(page, &tenant.shard_key);
     context
         .build_large_response(measure_records(&page.points), page)
         .await
@@ -121,4 +161,59 @@ pub async fn count_points(context: Context) -> HttpResult {
         .count(body.filter.map(Into::into))
         .await?;
     Ok(context.build_response(json!({"count": count})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "counts are always exact")]
+struct FacetBody {
+    shard_key: Option<ShardKey>,
+    key: String,
+    limit: Option<u32>,
+    filter: Option<JsonFilter>,
+    exact: Ignored,
+}
+
+#[derive(Serialize)]
+struct FacetHit {
+    value: Value,
+    count: u64,
+}
+
+#[derive(Serialize)]
+struct FacetResult {
+    hits: Vec<FacetHit>,
+}
+
+impl PointsResult for FacetResult {
+    fn write_fields(&self, output: &mut ResponseWriter) -> std::io::Result<()> {
+        (self.hits.iter())
+            .try_for_each(|hit| output.write_field(1, &encode_facet_hit(&hit.value, hit.count)))
+    }
+}
+
+pub async fn count_values(context: Context) -> HttpResult {
+    let body: FacetBody = context.parse_body()?;
+    let facet = Facet {
+        key: body.key,
+        filter: body.filter.map(Into::into),
+        limit: body.limit.unwrap_or(DEFAULT_FACET_LIMIT),
+    };
+    let counts = context
+        .get_session(body.shard_key)?
+        .count_values(facet)
+        .await?;
+    let byte_count = counts.iter().map(prost::Message::encoded_len).sum();
+    let hits = Vec::from_iter(counts.into_iter().map(|entry| FacetHit {
+        value: match entry.value.and_then(|value| value.kind) {
+            Some(Kind::Text(text)) => text.into(),
+            Some(Kind::Integer(integer)) => integer.into(),
+            Some(Kind::Boolean(boolean)) => boolean.into(),
+            None => Value::Null,
+        },
+        count: entry.count,
+    }));
+    context
+        .build_large_response(byte_count, FacetResult { hits })
+        .await
 }

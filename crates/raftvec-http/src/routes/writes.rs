@@ -50,7 +50,7 @@ enum UpdateMode {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct UpsertBody<'a> {
+pub struct UpsertBody<'a> {
     #[serde(borrow)]
     points: Option<BoundedList<Point<'a>>>,
     batch: Option<PointBatch<'a>>,
@@ -59,8 +59,7 @@ struct UpsertBody<'a> {
     update_filter: Option<JsonFilter>,
 }
 
-fn parse_upsert(context: &Context) -> Result<ParsedWrite> {
-    let body: UpsertBody = context.parse_body()?;
+pub fn convert_upsert(context: &Context, body: UpsertBody) -> Result<ParsedWrite> {
     let items = match (body.points, body.batch) {
         (Some(points), None) => points
             .into_iter()
@@ -82,13 +81,17 @@ fn parse_upsert(context: &Context) -> Result<ParsedWrite> {
             items,
             condition,
             mode: mode.into(),
+            delete_filter: None,
         }),
     };
     Ok((body.shard_key, operation))
 }
 
 pub async fn upsert_points(context: Context) -> HttpResult {
-    write_body(context, parse_upsert).await
+    write_body(context, |context| {
+        convert_upsert(context, context.parse_body()?)
+    })
+    .await
 }
 
 pub fn parse_selection(
@@ -106,14 +109,13 @@ pub fn parse_selection(
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct DeleteBody {
+pub struct DeleteBody {
     points: Option<BoundedList<PointId>>,
     filter: Option<JsonFilter>,
     shard_key: Option<ShardKey>,
 }
 
-fn parse_delete(context: &Context) -> Result<ParsedWrite> {
-    let body: DeleteBody = context.parse_body()?;
+pub fn convert_delete(body: DeleteBody) -> Result<ParsedWrite> {
     let operation = match parse_selection(body.points, body.filter)? {
         Selection::Ids(ids) => Operation::Delete(ids),
         Selection::Filter(filter) => Operation::DeleteByFilter(filter),
@@ -122,20 +124,19 @@ fn parse_delete(context: &Context) -> Result<ParsedWrite> {
 }
 
 pub async fn delete_points(context: Context) -> HttpResult {
-    write_body(context, parse_delete).await
+    write_body(context, |context| convert_delete(context.parse_body()?)).await
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct VectorUpdateBody<'a> {
+pub struct VectorUpdateBody<'a> {
     #[serde(borrow)]
     points: BoundedList<PointVectors<'a>>,
     shard_key: Option<ShardKey>,
     update_filter: Option<JsonFilter>,
 }
 
-fn parse_vector_update(context: &Context) -> Result<ParsedWrite> {
-    let body: VectorUpdateBody = context.parse_body()?;
+pub fn convert_vector_update(context: &Context, body: VectorUpdateBody) -> Result<ParsedWrite> {
     let items = body
         .points
         .into_iter()
@@ -150,7 +151,10 @@ fn parse_vector_update(context: &Context) -> Result<ParsedWrite> {
 }
 
 pub async fn update_vectors(context: Context) -> HttpResult {
-    write_body(context, parse_vector_update).await
+    write_body(context, |context| {
+        convert_vector_update(context, context.parse_body()?)
+    })
+    .await
 }
 
 #[derive(Deserialize)]

@@ -51,9 +51,12 @@ pub fn get_command_scope(command: &Bytes) -> Option<u64> {
 /// Returns `None` if the result may depend on more than one tenant's items.
 pub fn get_read_scope(request: &ReadRequest) -> Option<u64> {
     match request.operation.as_ref()? {
-        Operation::Query(_) | Operation::Get(_) | Operation::Scroll(_) | Operation::Count(_) => {
-            hash_tenant(&request.target)
-        }
+        Operation::Query(_)
+        | Operation::Get(_)
+        | Operation::Scroll(_)
+        | Operation::OrderedScroll(_)
+        | Operation::Count(_)
+        | Operation::Facet(_) => hash_tenant(&request.target),
         _ => None,
     }
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_EDITED_BYTES};
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::{
-    ConditionalUpsert, Error, ItemId, PayloadEdit, PayloadEditor, Result, UpsertMode, WritePlan,
-    require_field,
+    ConditionalUpsert, Error, Filter, Item, ItemId, PayloadEdit, PayloadEditor, Result, UpsertMode,
+    WritePlan, require_field,
 };
 
 use super::items::{ItemWriter, add_id_context};
@@ -61,6 +61,24 @@ impl ItemWriter<'_> {
             selected.extend(is_selected.then(|| item.clone()));
         }
         self.upsert_items(&selected)
+    }
+
+    /// Returns the number of `items`, plus that of the deleted items with other ids.
+    pub fn replace_matches(
+        &mut self,
+        filter: &Filter,
+        items: &[Item],
+        plan: Option<&WritePlan>,
+    ) -> Result<usize> {
+        let matches = self.find_matches(filter, plan)?.into_iter();
+        let row_numbers = Vec::from_iter(matches.map(|item| self.view.items.get_row_number(item)));
+        // The upsert can still be refused, so it precedes the deletes.
+        let upserted_count = self.upsert_items(items)?;
+        let remaining = Vec::from_iter(
+            self.view
+                .find_live_rows(&self.tenant, row_numbers.into_iter()),
+        );
+        Ok(upserted_count + self.delete_items(&remaining))
     }
 
     pub fn check_existence(&self, ids: &[&ItemId]) -> Result<()> {

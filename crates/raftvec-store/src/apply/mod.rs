@@ -217,10 +217,11 @@ impl State {
         let result = self.apply_operation(request, plan, operation, scope);
         // No filter can be tested on an absent item, which it may have been meant to erase.
         if result.is_ok()
-            && matches!(
-                operation,
-                Operation::DeleteTenant(_) | Operation::DeleteByFilter(_)
-            )
+            && (operation.is_replacement()
+                || matches!(
+                    operation,
+                    Operation::DeleteTenant(_) | Operation::DeleteByFilter(_)
+                ))
         {
             (self.view.absence_markers).remove(get_tenant(&request.target));
         }
@@ -285,6 +286,10 @@ impl State {
             Operation::ConditionalUpsert(upsert) => {
                 let target = require_field("target", request.target.as_ref())?;
                 match upsert.mode() {
+                    _ if let Some(filter) = &upsert.delete_filter => self
+                        .write_items(tenant, |writer| {
+                            writer.replace_matches(filter, &upsert.items, plan)
+                        })?,
                     UpsertMode::MarkAbsent => self.mark_absent_ids(target, &upsert.items)?,
                     UpsertMode::InsertMarked => self.write_items(tenant, |writer| {
                         writer.insert_marked_items(target, &upsert.items)

@@ -60,9 +60,13 @@ impl IndexedCondition {
                 Ok(index) if tenant.get_missing_count(index) == 0 => Self::All(Vec::new()),
                 _ => Self::Unknown,
             },
-            Condition::AnyValue(..) | Condition::HasId(_) | Condition::InIdSlices(_) => {
-                Self::Unknown
-            }
+            Condition::AnyValue(..)
+            | Condition::HasId(_)
+            | Condition::InIdSlices(_)
+            | Condition::AnyText(..)
+            | Condition::MinShould(..)
+            | Condition::Nested(..)
+            | Condition::ValuesCount(..) => Self::Unknown,
         }
     }
 

@@ -98,6 +98,10 @@ fn estimate_cost(view: &View, space: Space, condition: &Condition, row_count: us
         | Condition::AnyValue(..)
         | Condition::HasId(_)
         | Condition::InIdSlices(_)
+        | Condition::AnyText(..)
+        | Condition::MinShould(..)
+        | Condition::Nested(..)
+        | Condition::ValuesCount(..)
         | Condition::HasVector(_) => row_count,
     }
 }

@@ -17,7 +17,8 @@ impl Shard {
             Some(Operation::Query(query)) => (query.find_dense_vector(), &query.projection),
             Some(Operation::Get(get)) => (None, &get.projection),
             Some(Operation::Scroll(scroll)) => (None, &scroll.projection),
-            Some(Operation::Count(_)) => (None, &None),
+            Some(Operation::OrderedScroll(scroll)) => (None, &scroll.projection),
+            Some(Operation::Count(_) | Operation::Facet(_)) => (None, &None),
             Some(Operation::ExportRows(_)) => return true,
             _ => return false,
         };

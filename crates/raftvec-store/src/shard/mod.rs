@@ -155,6 +155,14 @@ impl Shard {
                 count.filter.as_ref(),
                 deadline,
             )?),
+            Operation::Facet(facet) => ReadResult::ValueCounts(
+                view.select_view(tenant)?
+                    .count_values(tenant, facet, deadline)?,
+            ),
+            Operation::OrderedScroll(scroll) => ReadResult::OrderedItems(
+                view.select_view(tenant)?
+                    .scroll_in_order(tenant, scroll, deadline)?,
+            ),
             Operation::Describe(describe) => ReadResult::Description(
                 view.select_view(tenant)?
                     .describe_tenants(tenant, describe)?,
@@ -213,7 +221,11 @@ impl Shard {
             }
             Some(Operation::Count(count)) => count.filter.is_some(),
             Some(
-                Operation::Scroll(_) | Operation::ExportRows(_) | Operation::ListPlacements(_),
+                Operation::Scroll(_)
+                | Operation::OrderedScroll(_)
+                | Operation::Facet(_)
+                | Operation::ExportRows(_)
+                | Operation::ListPlacements(_),
             ) => true,
             Some(Operation::Get(_) | Operation::Describe(_)) | None => false,
         }

@@ -18,6 +18,7 @@ pub fn write_marked(
         ..create_item(id, id, &["a"])
     });
     let upsert = Write::ConditionalUpsert(ConditionalUpsert {
+        delete_filter: None,
         items: items.collect(),
         condition: None,
         mode: mode.into(),

@@ -247,6 +247,7 @@ pub fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
         Operation::Delete(list_ids(1).collect()),
         Operation::DeleteByFilter(Filter::has_id(list_ids(2))),
         Operation::ConditionalUpsert(ConditionalUpsert {
+            delete_filter: None,
             items: build_items(select_ids(3), revision, &["v1"]),
             condition: Some(!build_indexed_filter()),
             mode: UpsertMode::UpdateOnly.into(),

@@ -126,7 +126,7 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
     (
         DELETE,
         r#"{"filter": {"must": [{"key": "a", "match": {"text": "b"}}]}}"#,
-        "match.text",
+        "cannot match the words",
     ),
     (
         DELETE,
@@ -140,7 +140,7 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
     ),
     (
         DELETE,
-        r#"{"filter": {"must": [{"nested": {"key": "a", "filter": {}}}]}}"#,
+        r#"{"filter": {"must": [{"nested": {"key": "a", "filter": {"must": {"has_id": [1]}}}}]}}"#,
         "nested",
     ),
     (
@@ -161,7 +161,7 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
     ),
     (QUERY, r#"{"query": [1, 1], "limit": 1001}"#, "limit 1001"),
     (QUERY, r#"{"query": [1, 1], "filtre": {}}"#, "filtre"),
-    (SCROLL, r#"{"order_by": "number"}"#, "order_by"),
+    (SCROLL, r#"{"order_by": "number", "offset": 1}"#, "order_by"),
     (
         "POST /collections/c/points/count?timeout=soon",
         "",

@@ -18,3 +18,4 @@ mod selection;
 mod split_tenants;
 mod tenants;
 mod vector_updates;
+mod write_batches;

@@ -41,6 +41,7 @@ async fn conditional_writes_and_edits_skip_deleted_items_and_survive_a_restart()
     };
     assert_eq!(session.update_vectors(update).await?.affected_count, 10);
     let upsert = ConditionalUpsert {
+        delete_filter: None,
         items: build_items((0..15).chain(25..30), 2, &["v1"]),
         condition: Some(is_edited.clone()),
         mode: UpsertMode::UpdateOnly.into(),

@@ -63,6 +63,7 @@ fn encode_update(collection: &str, item_count: u64, sparse_vectors: &[SparseVect
         ..Item::default()
     });
     let upsert = ConditionalUpsert {
+        delete_filter: None,
         items: items.collect(),
         condition: None,
         mode: UpsertMode::UpdateOnly.into(),

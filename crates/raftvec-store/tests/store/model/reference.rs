@@ -91,6 +91,10 @@ impl Model {
                 selection: Some(payload_edit::Selection::Filter(filter)),
                 ..
             }) => Some(filter),
+            Write::ConditionalUpsert(ConditionalUpsert {
+                delete_filter: Some(filter),
+                ..
+            }) => Some(filter),
             Write::ConditionalUpsert(ConditionalUpsert { condition, .. })
             | Write::UpdateVectors(UpdateVectors { condition, .. }) => condition.as_ref(),
             _ => None,
@@ -105,6 +109,13 @@ impl Model {
         let affected_count = match operation {
             Write::Upsert(upsert) => state.store_items(&upsert.items, generations, log_index),
             Write::Backfill(backfill) => state.backfill_vectors(backfill, generations, log_index),
+            Write::ConditionalUpsert(upsert) if upsert.delete_filter.is_some() => {
+                let deleted = state.items.extract_if(.., |id, item| {
+                    predicate.as_ref().unwrap().matches(&Subject(item))
+                        && upsert.items.iter().all(|new| new.id.as_ref() != Some(id))
+                });
+                deleted.count() + state.store_items(&upsert.items, generations, log_index)
+            }
             Write::ConditionalUpsert(upsert) => {
                 state.store_items(&state.select_items(upsert), generations, log_index)
             }

@@ -47,11 +47,21 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
         64..72 if tenant == TENANT_NAMES[2] => Write::DeleteTenant(DeleteTenant::default()),
         59 => Write::DeleteTenant(DeleteTenant::default()),
         60..80 => draw_backfill(random, model, tenant),
-        100..108 => Write::ConditionalUpsert(ConditionalUpsert {
-            items: batch.map(|_| draw_item(random, model, tenant)).collect(),
-            condition: random.random_bool(0.7).then(|| draw_filter(random, model)),
-            mode: random.random_range(0..3),
-        }),
+        100..108 => {
+            let items = Vec::from_iter(batch.map(|_| draw_item(random, model, tenant)));
+            let condition = random.random_bool(0.7).then(|| draw_filter(random, model));
+            let mode = random.random_range(0..3);
+            let (condition, delete_filter) = match (mode, items.len() % 2) {
+                (0, 0) => (None, condition),
+                _ => (condition, None),
+            };
+            Write::ConditionalUpsert(ConditionalUpsert {
+                items,
+                condition,
+                mode,
+                delete_filter,
+            })
+        }
         108..114 => Write::UpdateVectors(UpdateVectors {
             requires_existing_ids,
             is_dry_run: false,

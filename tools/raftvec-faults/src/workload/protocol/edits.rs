@@ -16,6 +16,7 @@ pub fn encode_edit(tenant: &Tenant, write_id: WriteId, edit: &Edit) -> Operation
             condition,
             mode,
         } => Operation::ConditionalUpsert(api::ConditionalUpsert {
+            delete_filter: None,
             items: build_items(tenant, write_id, keys, generations),
             condition: encode_filter(*condition),
             mode: encode_mode(*mode).into(),

@@ -204,7 +204,11 @@ pub fn decode_answer(response: &api::ReadResponse) -> Option<Answer> {
             answer.next_id = page.next_id.as_ref().and_then(decode_id);
         }
         ReadResult::Count(count) => answer.count = Some(*count),
-        ReadResult::Description(_) | ReadResult::Rows(_) | ReadResult::Placements(_) => {
+        ReadResult::Description(_)
+        | ReadResult::Rows(_)
+        | ReadResult::Placements(_)
+        | ReadResult::ValueCounts(_)
+        | ReadResult::OrderedItems(_) => {
             return None;
         }
     }

@@ -1,0 +1,103 @@
+//! Counts the values of a facet, on a shard and across shards.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
+
+use crate::match_value::Kind;
+use crate::{MatchValue, PayloadPath, PayloadValue, ValueCount, ValueCounts};
+
+/// A count with its value, in a table with spare capacity and in the sorted result.
+const MEMORY_PER_VALUE_BYTES: usize = 192;
+
+/// The derived order is that of equal counts.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum FacetValue {
+    Boolean(bool),
+    Integer(i64),
+    Text(String),
+}
+
+/// The number of items with each value.
+#[derive(Default)]
+pub struct ValueCounter {
+    counts: HashMap<FacetValue, u64>,
+    text_bytes: usize,
+}
+
+impl ValueCounter {
+    /// Counts each distinct value at `path` in one item's `payload`.
+    pub fn add_payload(&mut self, path: &PayloadPath, payload: &[u8]) {
+        let mut values = BTreeSet::new();
+        path.visit_values(payload, |value| {
+            values.extend(match value {
+                PayloadValue::Text(text) => Some(FacetValue::Text(text.to_owned())),
+                PayloadValue::Boolean(boolean) => Some(FacetValue::Boolean(boolean)),
+                PayloadValue::Number(number) => (number.to_integer())
+                    .and_then(|integer| integer.try_into().ok())
+                    .map(FacetValue::Integer),
+                PayloadValue::Object => None,
+            });
+        });
+        values
+            .into_iter()
+            .for_each(|value| self.add_value(value, 1));
+    }
+
+    /// Adds the result of one shard.
+    pub fn add_counts(&mut self, counts: Vec<ValueCount>) {
+        for ValueCount { value, count } in counts {
+            match value.and_then(|value| value.kind) {
+                Some(Kind::Text(text)) => self.add_value(FacetValue::Text(text), count),
+                Some(Kind::Integer(integer)) => self.add_value(FacetValue::Integer(integer), count),
+                Some(Kind::Boolean(boolean)) => self.add_value(FacetValue::Boolean(boolean), count),
+                None => {}
+            }
+        }
+    }
+
+    fn add_value(&mut self, value: FacetValue, count: u64) {
+        *self.counts.entry(value).or_insert_with_key(|value| {
+            if let FacetValue::Text(text) = value {
+                self.text_bytes += text.len();
+            }
+            0
+        }) += count;
+    }
+
+    /// Returns the number of distinct values.
+    pub fn get_value_count(&self) -> usize {
+        self.counts.len()
+    }
+
+    /// Returns about the memory that the counter and its result need.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.text_bytes + self.counts.len() * MEMORY_PER_VALUE_BYTES
+    }
+
+    /// Returns the `limit` most frequent values.
+    pub fn into_counts(self, limit: u32) -> ValueCounts {
+        let mut entries = Vec::from_iter(
+            self.counts
+                .into_iter()
+                .map(|(value, count)| (Reverse(count), value)),
+        );
+        entries.sort_unstable();
+        let counts = entries
+            .into_iter()
+            .take(limit as usize)
+            .map(|(Reverse(count), value)| {
+                let kind = Some(match value {
+                    FacetValue::Text(text) => Kind::Text(text),
+                    FacetValue::Integer(integer) => Kind::Integer(integer),
+                    FacetValue::Boolean(boolean) => Kind::Boolean(boolean),
+                });
+                ValueCount {
+                    value: Some(MatchValue { kind }),
+                    count,
+                }
+            });
+        ValueCounts {
+            counts: counts.collect(),
+        }
+    }
+}
