@@ -110,7 +110,8 @@ impl Urgency {
 fn maintain_indexes(replicas: &[Arc<ShardReplica>]) -> bool {
     let get_urgency = |replica: &Arc<ShardReplica>| Urgency::measure(&replica.machine);
     let did_work = run_round(replicas, get_urgency, |replica, urgency| {
-        if is_recovering(&replica.replica) {
+        let is_awaited = urgency == Urgency::Loading && replica.replica.is_warming();
+        if !is_awaited && is_recovering(&replica.replica) {
             return false;
         }
         set_deadline((urgency != Urgency::Deferrable).then(Instant::now));

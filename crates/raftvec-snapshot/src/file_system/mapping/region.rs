@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::ptr;
 
 use libc::{c_int, c_void};
+use rustix::fs::{Advice, fadvise};
 
 use super::{check_status, get_last_error};
 use crate::file_system::page_cache::fill_page_cache;
@@ -14,6 +15,9 @@ use crate::file_system::page_cache::fill_page_cache;
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The smallest page size of Linux.
 const PAGE_BYTES: usize = 4096;
+/// Linux fills the gaps between randomly read pages with small pages. With more gaps than this, reading
+/// the whole file again into large ones takes less CPU time (journal 1940).
+const MAX_FILLED_GAP_COUNT: usize = 4;
 
 /// A memory mapping whose bytes never change once it is shared.
 pub(super) struct Region {
@@ -39,9 +43,12 @@ impl Region {
         // `mlock` populates under the lock of the address space, which other loading threads then
         // wait for. A page fault does not, but it reports an unreadable page as a `SIGBUS`.
         // `mlock` can retry such a page forever, so neither may be the one that reads the disk.
-        let is_cached =
-            region.is_cached()? || (fill_page_cache(file).is_ok() && region.is_cached()?);
-        if !is_cached {
+        let gap_count = region.count_uncached_ranges()?;
+        if gap_count > MAX_FILLED_GAP_COUNT {
+            _ = fadvise(file, 0, None, Advice::DontNeed);
+        }
+        if gap_count > 0 && (fill_page_cache(file).is_err() || region.count_uncached_ranges()? > 0)
+        {
             return Err(io::Error::other(
                 "cannot read the whole file into the page cache",
             ));
@@ -55,13 +62,14 @@ impl Region {
         Ok(region)
     }
 
-    /// Returns whether all pages are in the page cache.
-    fn is_cached(&self) -> io::Result<bool> {
+    /// Returns the number of ranges of pages that are not in the page cache.
+    fn count_uncached_ranges(&self) -> io::Result<usize> {
         let mut states = vec![1; self.length.div_ceil(PAGE_BYTES)];
         // SAFETY: the region owns the range, and `states` has a byte for each of its pages.
         let status = unsafe { libc::mincore(self.address, self.length, states.as_mut_ptr()) };
         check_status("mincore", status)?;
-        Ok(states.iter().all(|state| state & 1 == 1))
+        let ranges = states.chunk_by(|left, right| left & 1 == right & 1);
+        Ok(ranges.filter(|range| range[0] & 1 == 0).count())
     }
 
     pub fn as_slice(&self) -> &[u8] {
