@@ -19,11 +19,11 @@ One reboot at 2,000 queries/s. Times are milliseconds of the node's one core in 
 |---|---|---|---|---|
 | 0–1.25 | Log, rows and index | 500 | | 340 |
 | 1.25–1.75 | Replay and catch-up | 690 | | 80 |
-| 1.75–4.5 | Serving cold | 770: 20 request threads 320, the runtime 250, the loader 110 | Request threads 3,800; the loader 610 | 120 |
+| 1.75–4.5 | Serving cold | 770: 20 request threads 320, the runtime 250, the loader 110 | Request threads 3,900; the loader 610 | 120 |
 | From 4.75 | Serving warm | 530: request threads 60, the runtime 370 | Request threads 200 | 0 |
 
 **The CPU held the reads, and the disk was at 4% of its rate.** A cold read costs about twice as much, because it changes threads twice and makes two system calls for each original.
-That saturates the core. The loader, which alone can end that, then gets a ninth of it.
+That saturates the core, of which other processes took the rest. The loader, which alone can end that, then gets a ninth of it.
 
 ## Roofline
 
@@ -77,3 +77,31 @@ Four reboots in turn at 1,500 queries/s. The machine was much busier during the 
 | Old | 0.88 | 41 | 0 | Not read |
 
 The replicas waited 48 to 182 ms in the third reboot.
+
+## One shard at its true size for each core
+
+`restart --payloads --tenants 188 --cores-per-node 1`, one run each, with the new build. Both are valid, and no query failed.
+
+| | 1.5 M x 128-d, two generations | 500,000 x 768-d |
+|---|---|---|
+| Queries/s; writes/s | 1,200; 500 | 375; 1,000 |
+| Decision | Warm up first | Serve cold |
+| Time to serve, warm; cold, s | 0.77; 2.03 | 0.62; 0.69 |
+| Cold: restore; replay; warm-up; catch-up, s | 0.78; 0.02; 0.99; 0.15 | 0.29; 0.06; 0; 0.25 |
+| Cold: MiB read before serving, and their time at 3 GiB/s | 2,080; 0.7 s | 350; 0.1 s |
+| Cold: query p99, ms | 17 | 29 |
+
+The first is half of a deployment's node, and the second 65% of a quarter of the 768-d gate's. Neither full size was run.
+
+**Random reads made the later load dearer.** In the second run the loader took 0.75 CPU-s for each GiB, mostly in the kernel's loops over pages. Linux fills the gaps between randomly read pages with
+small pages. Loading 1 GiB after 100 random reads in each 16 MiB took 0.54, 0.54 and 0.55 CPU-s, and 0.19, 0.44 and 0.37 when the cached pages were dropped first, as the loader now does.
+Without random reads it took 0.14 to 0.51, probably as the host had to supply the pages. The gain in a node was not measured.
+
+## What stands in the way
+
+The first run takes three times as long as its disk needs, and its one core is the limit.
+
+- **Filling the page cache** costs 0.14 to 0.5 CPU-s for each GiB, and mapping and verifying another 0.1. Only direct reads into huge pages avoid the first, and only where memory is not returned to a host.
+- **The restore** takes 0.42 s with a warm cache. It rebuilds the id map, the map from items to vectors and the cells' locations, and no other function had over 7% of its samples. Storing them would trade that for reads and larger saves.
+- **The disk is idle** for 0.5 s of the restore. Reading the vectors ahead then gains nothing on a saturated core, but could on a slower disk, which was not available.
+- **The cells are still copied** from their files after the replica serves, in about 0.4 s of spare CPU time. Keeping the files needs a count of each one's live blocks, or replaced blocks would stay in memory.

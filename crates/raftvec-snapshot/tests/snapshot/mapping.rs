@@ -83,3 +83,15 @@ fn evicted_file_is_intact_while_it_and_a_missing_one_are_prefetched() {
     OsFileSystem.prefetch_files(vec![path.with_extension("missing"), path.to_path_buf()]);
     assert!(OsFileSystem.read_file(&path).unwrap() == expected);
 }
+
+#[test]
+fn file_is_intact_after_random_reads_have_cached_parts_of_it() {
+    let (path, expected) = create_file();
+    File::open(&path).unwrap().sync_all().unwrap();
+    OsFileSystem.evict_file(&path);
+    let reader = OsFileSystem.open_for_reading(&path).unwrap();
+    for offset in (0..FILE_BYTES as u64).step_by(100_000) {
+        reader.read_exact_at(&mut [0; 100], offset).unwrap();
+    }
+    assert!(OsFileSystem.read_file(&path).unwrap() == expected);
+}
