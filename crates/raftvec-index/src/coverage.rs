@@ -15,6 +15,8 @@ pub(crate) const SCREENING_ROW_COUNT: usize = 1000;
 /// A screening checks the edges of a sample of this size if it has more rows, so that it keeps up
 /// with any rate of writes.
 pub(crate) const MAX_CHECKED_ROW_COUNT: usize = 8192;
+/// A table with cells scans only this many of the newest unscreened rows. Audits verify the others.
+const MAX_AUDITED_SCAN_COUNT: usize = 4096;
 /// A calibration is due at one deferred row per this many nodes, and at least `SCREENING_ROW_COUNT`.
 const NODES_PER_DEFERRED_ROW: usize = 200;
 /// A norm is high if at most this many calibrated rows exceed it. While the norms keep their
@@ -58,7 +60,8 @@ pub(crate) fn find_norm_limit(
     Some(*keys.select_nth_unstable_by(index, |a, b| b.total_cmp(a)).1)
 }
 
-/// Each row is in one queue, in the order of linking, and in the table's [`UnlinkedSet`].
+/// Each row is in one queue, in the order of linking, and in the table's [`UnlinkedSet`] unless
+/// `limit_scanned_rows` has removed it.
 #[derive(Default)]
 pub(crate) struct UncoveredRows {
     /// The rows that wait for a screening.
@@ -87,14 +90,29 @@ impl UncoveredRows {
         self.deferred.len() >= 2 * get_deferred_limit(node_count)
     }
 
+    /// Keeps the cost of a query in a table with cells from growing while screenings are behind the writes.
+    pub fn limit_scanned_rows(&self, scanned: &UnlinkedSet) {
+        for row in self.unscreened.iter().rev().skip(MAX_AUDITED_SCAN_COUNT) {
+            if !scanned.remove(row.slot) {
+                break;
+            }
+        }
+    }
+
     /// Defers the rows of a screening which started at `change_count`, unless that would make a
     /// calibration due. Returns whether it did.
-    pub fn try_defer_rows(&mut self, change_count: u64, node_count: usize) -> bool {
+    pub fn try_defer_rows(
+        &mut self,
+        change_count: u64,
+        node_count: usize,
+        scanned: &UnlinkedSet,
+    ) -> bool {
         let has_capacity =
             self.deferred.len() + self.unscreened.len() < get_deferred_limit(node_count);
         if has_capacity {
-            self.deferred
-                .extend(take_covered_rows(&mut self.unscreened, change_count));
+            let rows = take_covered_rows(&mut self.unscreened, change_count);
+            rows.iter().for_each(|row| scanned.insert(row.slot));
+            self.deferred.extend(rows);
         }
         has_capacity
     }
@@ -103,6 +121,7 @@ impl UncoveredRows {
     pub fn finish_screening(&mut self, change_count: u64, scanned: &UnlinkedSet) {
         for row in take_covered_rows(&mut self.unscreened, change_count) {
             if row.has_high_norm(self.norm_limit) {
+                scanned.insert(row.slot);
                 self.deferred.push_back(row);
             } else {
                 scanned.remove(row.slot);
@@ -197,7 +216,10 @@ mod tests {
                     change_count,
                 });
             }
-            assert_eq!(uncovered.try_defer_rows(change_count, NODE_COUNT), expected);
+            assert_eq!(
+                uncovered.try_defer_rows(change_count, NODE_COUNT, &scanned),
+                expected
+            );
             uncovered.finish_screening(change_count, &scanned);
         }
         assert_eq!(scanned.list_slots(), Vec::from_iter(1000..3000));

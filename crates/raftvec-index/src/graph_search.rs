@@ -193,7 +193,8 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
 
     fn get_calibrated_effort(&self, rank: usize, features: QueryFeatures) -> Option<SearchEffort> {
         let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
-        let change_count = self.counters.change_count;
+        // Audits replace the reserve for the changes that no measurement has seen.
+        let change_count = u64::from(!self.is_audited) * self.counters.change_count;
         let get_effort = if self.effective_k < self.k {
             Calibrations::get_merged_effort
         } else {

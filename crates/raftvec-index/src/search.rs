@@ -120,7 +120,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         let (table, context) = (self.table, &self.table.context);
         let preferred_cost = cell_cost * context.graph_sizes.get_graph_preference();
         let (model, counters) = (context.cost_model, table.state.get_counters());
-        let unlinked_share = counters.uncovered_count as f32 / counters.slot_count as f32;
+        let unlinked_share = table.unlinked.get_slot_count() as f32 / counters.slot_count as f32;
         let unlinked = (self.may_search_graph() && unlinked_share <= MAX_UNLINKED_SHARE)
             .then(|| table.unlinked.list_slots());
         let ((from_graph, plan, record_cost), graph_cost) = self.run_record_search(|search| {
@@ -156,7 +156,8 @@ impl<R: RowSource> TableSearch<'_, R> {
         let [search_time, scan_time] =
             [graph_cost, record_cost.min(cell_cost)].map(|cost| model.convert_to_duration(cost));
         let is_late = (context.are_queries_late)();
-        if !plan.is_audit_due(&context.audit_budget, is_late, search_time, scan_time) {
+        let charge = plan.try_start_audit(&context.audit_budget, is_late, search_time, scan_time);
+        if plan.is_trusted && charge.is_none() {
             return Ok((found, graph_cost));
         }
         let (expected, scan_cost) = scan_rows()?;
@@ -269,7 +270,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         if !self.state.is_graph_usable || table.context.config.metric.has_constant_score(query) {
             return false;
         }
-        (table.workload).record_query(query, cost, calibrations.get_sample_size());
+        // Audits verify the queries of a table with cells.
+        let sample_size =
+            usize::from(!self.state.has_complete_cells) * calibrations.get_sample_size();
+        table.workload.record_query(query, cost, sample_size);
         let change_count = table.state.get_counters().change_count;
         (calibrations.find_due_source(change_count, &table.workload)).is_some()
     }

@@ -198,8 +198,6 @@ pub(crate) struct Counters {
     pub slot_count: u32,
     /// The number of slots that do not wait to be linked.
     pub linked_count: u32,
-    /// The size of the table's `unlinked` set.
-    pub uncovered_count: u32,
     /// See [`TableState::get_live_share`].
     pub live_share: f32,
     pub change_count: u64,
@@ -213,7 +211,6 @@ pub(crate) struct SharedState {
     graph_state: ArcSwap<GraphState>,
     slot_count: AtomicU32,
     linked_count: AtomicU32,
-    uncovered_count: AtomicU32,
     live_share_bits: AtomicU32,
     change_count: AtomicU64,
 }
@@ -245,7 +242,6 @@ impl SharedState {
         Counters {
             slot_count: self.slot_count.load(Ordering::Acquire),
             linked_count: self.linked_count.load(Ordering::Relaxed),
-            uncovered_count: self.uncovered_count.load(Ordering::Relaxed),
             live_share: f32::from_bits(self.live_share_bits.load(Ordering::Relaxed)),
             change_count: self.change_count.load(Ordering::Relaxed),
         }
@@ -257,7 +253,6 @@ impl SharedState {
             .saturating_sub(state.get_unlinked_count() as u32);
         self.slot_count.store(state.slot_count, Ordering::Release);
         self.linked_count.store(linked_count, Ordering::Relaxed);
-        (self.uncovered_count).store(state.count_uncovered_rows() as u32, Ordering::Relaxed);
         self.live_share_bits
             .store(state.get_live_share().to_bits(), Ordering::Relaxed);
         self.change_count

@@ -28,7 +28,10 @@ impl Workload {
             .fetch_add(1, Relaxed)
             .is_multiple_of(SAMPLING_INTERVAL)
             || self.get_sampled_count() < sample_size;
-        if is_sampled && let Some(mut sample) = self.sample.try_lock() {
+        if is_sampled
+            && sample_size > 0
+            && let Some(mut sample) = self.sample.try_lock()
+        {
             sample.truncate(sample_size - 1);
             sample.push_front(query.into());
             self.sampled_count.store(sample.len(), Relaxed);
@@ -38,6 +41,10 @@ impl Workload {
     /// Returns the cost of the queries since the sample was last measured, in the planner's unit.
     pub fn get_serving_cost(&self) -> u64 {
         self.serving_cost.load(Relaxed)
+    }
+
+    pub fn has_served_queries(&self) -> bool {
+        self.query_count.load(Relaxed) > 0
     }
 
     pub fn get_sampled_count(&self) -> usize {

@@ -18,7 +18,25 @@ pub(super) enum Urgency {
 }
 
 /// Two token buckets.
-pub(crate) struct AuditBudget(Mutex<Balances>);
+pub(crate) struct AuditBudget {
+    balances: Mutex<Balances>,
+    get_thread_time: fn() -> Duration,
+}
+
+/// When dropped, it charges the CPU time by which its audit exceeded the estimate, as it does on cold memory.
+pub(crate) struct AuditCharge<'a> {
+    budget: &'a AuditBudget,
+    bucket_index: usize,
+    /// The thread's time up to which the audit is paid.
+    paid_time: Duration,
+}
+
+impl Drop for AuditCharge<'_> {
+    fn drop(&mut self) {
+        let excess = (self.budget.get_thread_time)().saturating_sub(self.paid_time);
+        self.budget.balances.lock().seconds[self.bucket_index] -= excess.as_secs_f32();
+    }
+}
 
 struct Balances {
     /// By `Urgency`. An audit may start while its balance is not negative.
@@ -28,44 +46,53 @@ struct Balances {
 }
 
 impl AuditBudget {
-    pub fn new(measure_interval: impl FnMut() -> Duration + Send + 'static) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Balances {
+    pub fn new(
+        measure_interval: impl FnMut() -> Duration + Send + 'static,
+        get_thread_time: fn() -> Duration,
+    ) -> Arc<Self> {
+        let balances = Mutex::new(Balances {
             seconds: [MAX_BALANCE_SECONDS; 2],
             measure_interval: Box::new(measure_interval),
-        })))
+        });
+        Arc::new(Self {
+            balances,
+            get_thread_time,
+        })
     }
 
     /// Returns the budget that all tables of the process share.
     pub fn get_shared() -> Arc<Self> {
         static SHARED: LazyLock<Arc<AuditBudget>> = LazyLock::new(|| {
             let mut time = Instant::now();
-            AuditBudget::new(move || {
+            let measure_interval = move || {
                 let previous = std::mem::replace(&mut time, Instant::now());
                 time - previous
-            })
+            };
+            AuditBudget::new(measure_interval, raftvec_priority::get_thread_cpu_time)
         });
         SHARED.clone()
     }
 
-    /// Refills the buckets for a graph search of `search_time`. Returns whether it may be audited by a scan
-    /// of `scan_time`, and if so charges that.
+    /// Refills the buckets for a graph search of `search_time`. Returns a charge if it may be audited by a
+    /// scan of about `scan_time`.
     pub(super) fn try_charge_audit(
         &self,
         urgency: Urgency,
         search_time: Duration,
         scan_time: Duration,
-    ) -> bool {
-        let Some(mut balances) = self.0.try_lock() else {
-            return false;
-        };
+    ) -> Option<AuditCharge<'_>> {
+        let mut balances = self.balances.try_lock()?;
         let income = (balances.measure_interval)().max(search_time).as_secs_f32();
         for (balance, share) in balances.seconds.iter_mut().zip(TIME_SHARES) {
             *balance = MAX_BALANCE_SECONDS.min(*balance + share * income);
         }
         let usable = &mut balances.seconds[..=urgency as usize];
-        let balance = usable.iter_mut().rfind(|balance| **balance >= 0.0);
-        balance
-            .map(|balance| *balance -= scan_time.as_secs_f32())
-            .is_some()
+        let bucket_index = usable.iter().rposition(|&balance| balance >= 0.0)?;
+        usable[bucket_index] -= scan_time.as_secs_f32();
+        Some(AuditCharge {
+            budget: self,
+            bucket_index,
+            paid_time: (self.get_thread_time)() + scan_time,
+        })
     }
 }

@@ -10,7 +10,7 @@ mod tests;
 use std::time::Duration;
 
 pub(crate) use budget::AuditBudget;
-use budget::Urgency;
+use budget::{AuditCharge, Urgency};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
@@ -90,23 +90,25 @@ pub(crate) struct SearchPlan {
 }
 
 impl SearchPlan {
-    /// Returns whether a scan that takes `scan_time` must follow the search, which took `search_time`.
-    pub fn is_audit_due(
+    /// Returns a charge if a scan of about `scan_time` may audit the search, which took `search_time`. An
+    /// untrusted search needs none.
+    pub fn try_start_audit(
         self,
         budget: &AuditBudget,
         are_queries_late: bool,
         search_time: Duration,
         scan_time: Duration,
-    ) -> bool {
-        let charge_audit = |urgency| budget.try_charge_audit(urgency, search_time, scan_time);
-        if !self.is_trusted {
-            true
+    ) -> Option<AuditCharge<'_>> {
+        let urgency = if !self.is_trusted {
+            return None;
         } else if self.deficit > MAX_ROUTINE_DEFICIT && !are_queries_late {
-            charge_audit(Urgency::Urgent)
+            Urgency::Urgent
+        } else if scan_time < SLOW_SCAN_TIME || self.unaudited_count >= SLOW_AUDIT_INTERVAL {
+            Urgency::Routine
         } else {
-            (scan_time < SLOW_SCAN_TIME || self.unaudited_count >= SLOW_AUDIT_INTERVAL)
-                && charge_audit(Urgency::Routine)
-        }
+            return None;
+        };
+        budget.try_charge_audit(urgency, search_time, scan_time)
     }
 }
 

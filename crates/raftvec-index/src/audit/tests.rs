@@ -17,7 +17,7 @@ impl Simulation {
     fn new() -> Self {
         Self {
             audit: Audit::default(),
-            budget: AuditBudget::new(Duration::default),
+            budget: AuditBudget::new(Duration::default, Duration::default),
             rng: SmallRng::seed_from_u64(1),
         }
     }
@@ -31,7 +31,8 @@ impl Simulation {
                 continue;
             };
             let is_missed = (self.rng).random_bool(get_miss_probability(plan.margin_factor));
-            if plan.is_audit_due(&self.budget, false, SEARCH_TIME, SCAN_TIME) {
+            let charge = plan.try_start_audit(&self.budget, false, SEARCH_TIME, SCAN_TIME);
+            if charge.is_some() || !plan.is_trusted {
                 self.audit.record_audit(plan, is_missed.into());
                 scan_count += 1;
             } else {

@@ -84,6 +84,9 @@ pub(super) fn restore_extension(table: &Table, extension: Option<TableExtension>
     {
         table.unlinked.insert(row.slot);
     }
+    if state.has_complete_cells {
+        state.uncovered.limit_scanned_rows(&table.unlinked);
+    }
     Arc::make_mut(&mut state.calibrations)
         .restore_profiles(extension.map(|extension| *extension.profiles));
 }

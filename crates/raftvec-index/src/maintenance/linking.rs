@@ -70,6 +70,9 @@ pub(crate) fn link_batch(table: &Table) -> Progress {
             table.unlinked.remove(slot);
         }
     }
+    if state.has_complete_cells {
+        state.uncovered.limit_scanned_rows(&table.unlinked);
+    }
     if let Some(&slot) = batch.last()
         && state.entry_points.get_slots().len() < state.get_node_count().isqrt() / 4
     {

@@ -43,7 +43,7 @@ impl LoadStatus {
         let due_source = calibrations.find_due_source(change_count, &table.workload);
         let is_calibration_due = due_source == Some(QuerySource::Probes);
         state.has_uncalibrated_load |= is_calibration_due;
-        let is_unqueried = table.workload.get_sampled_count() == 0;
+        let is_unqueried = !table.workload.has_served_queries();
         let is_small = slot_count <= MAX_DEFERRED_SLOT_COUNT || state.has_complete_cells;
         Self {
             is_loading,

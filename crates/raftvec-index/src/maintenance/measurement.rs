@@ -315,9 +315,11 @@ impl Measurement {
                 // A scan of a few hard rows costs less than a greater margin for every query.
                 let is_deferred = self.is_screening()
                     && calibration.margin_factor > 1.0
-                    && state
-                        .uncovered
-                        .try_defer_rows(change_count, self.version.node_count as usize);
+                    && state.uncovered.try_defer_rows(
+                        change_count,
+                        self.version.node_count as usize,
+                        &table.unlinked,
+                    );
                 if is_deferred {
                     (calibration.margin_factor, calibration.region_factor) = (1.0, 1.0);
                     calibration.recall = f32::NAN;

@@ -6,6 +6,7 @@ use rand::prelude::*;
 
 use super::data::{Generator, list_seeds, map_components};
 use super::fixture::*;
+use crate::maintenance::link_batch;
 use crate::{Metric, normalize_vector};
 
 const DIMENSION: usize = 128;
@@ -102,4 +103,29 @@ fn translations_that_the_graph_lacks_are_all_found() {
         assert!(has_row(&neighbors) || !has_row(&exact), "index={index}");
     }
     assert!(fixture.index.get_statistics().graph_search_count > 100);
+}
+
+#[test]
+fn rows_that_await_a_screening_are_found_and_only_the_newest_are_scanned() {
+    const ROW_COUNT: usize = 20_000;
+    let mut generator = Generator::new(48, 3);
+    let mut fixture = Fixture::with_cells(48, Metric::Cosine);
+    fixture.index.set_graph_threshold(ROW_COUNT / 2);
+    fixture.append_vectors(generator.sample_clustered(ROW_COUNT));
+    fixture.finish_maintenance();
+    let center = generator.sample_clustered(1);
+    fixture.append_vectors(generator.sample_around(&center, 1000, 0.2));
+    fixture.append_vectors(generator.sample_clustered(5000));
+    let table = fixture.get_current_table();
+    while table.state.lock().get_unlinked_count() > 0 {
+        link_batch(&table);
+    }
+    for fixture in [&fixture, &fixture.reload()] {
+        fixture.index.set_graph_threshold(ROW_COUNT / 2);
+        assert_eq!(fixture.get_current_table().unlinked.get_slot_count(), 4096);
+        for k in [1, 10] {
+            fixture.assert_recall(&generator.sample_around(&center, 200, 0.2), k, None);
+        }
+        assert!(fixture.index.get_statistics().graph_search_count > 200);
+    }
 }

@@ -109,7 +109,7 @@ pub fn create_context(config: IndexConfig) -> Context {
     Context {
         cost_model,
         file_sizes,
-        audit_budget: AuditBudget::new(move || query_interval),
+        audit_budget: AuditBudget::new(move || query_interval, Duration::default),
         bulk_idle_timeout: Duration::MAX,
         calibration_start_age: CALIBRATION_START_AGE.get(),
         are_queries_late: || ARE_QUERIES_LATE.get(),
