@@ -14,9 +14,8 @@ use std::num::NonZeroUsize;
 use anyhow::Result;
 use raftvec_harness::{LocalCluster, check_run_by_period};
 use serde::Serialize;
-use tokio::runtime::Runtime;
 
-use self::clients::{QueryClients, create_runtimes};
+use self::clients::{ClientRuntimes, QueryClients, create_runtimes};
 use self::overload::OverloadKind;
 use self::report::{LoadFigures, PeakReport};
 use self::summary::format_summary;
@@ -131,7 +130,7 @@ impl PeakOptions {
         &self,
         scenario: &'static str,
         cluster: &mut LocalCluster,
-        client_runtimes: &[Runtime],
+        client_runtimes: &ClientRuntimes,
     ) -> Result<PeakReport<'_>> {
         let dataset = self.deployment.create_dataset()?;
         cluster.enable_tls()?;

@@ -58,6 +58,8 @@ pub struct QueryOverload {
 pub struct TenantOverload {
     #[serde(flatten)]
     pub others: OtherTenants,
+    /// The part of their latency that passed in the load generator.
+    pub other_tenants_send_lag_p99_ms: f64,
     /// Of all tenants, the overloading one included.
     #[serde(flatten)]
     pub measurement: Measurement,
@@ -160,13 +162,16 @@ impl TrialRunner<'_> {
             BTreeMap::<u32, Histogram>::new(),
             self.generator.monitor.origin,
         );
+        let mut send_lags = Histogram::default();
         self.generator.workload.visit_queries(|sample| {
             if sample.tenant != hot_tenant && window.contains(&(origin + sample.scheduled_at)) {
                 tenants.entry(sample.tenant).or_default().record(&sample);
+                send_lags.record_duration(sample.send_lag);
             }
         });
         TenantOverload {
             others: summarize_tenants(tenants.into_values(), phase_s),
+            other_tenants_send_lag_p99_ms: send_lags.summarize().p99_ms,
             measurement,
         }
     }

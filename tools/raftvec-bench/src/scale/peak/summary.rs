@@ -124,19 +124,21 @@ fn list_overload_lines(report: &PeakReport) -> impl Iterator<Item = String> {
     });
     let tenant = report.overload.tenant.as_ref().map(|overload| {
         format!(
-            "3x tenant: busy_p99_ms={} remaining_p99_ms={} others_failed={} {}",
+            "3x tenant: busy_p99_ms={} remaining_p99_ms={} others_failed={} others_lag_ms={} {}",
             overload.others.busy_tenant_p99_ms,
             overload.others.remaining_tenants_p99_ms,
             overload.others.other_tenants_failed_count,
+            overload.other_tenants_send_lag_p99_ms,
             format_load(&overload.measurement)
         )
     });
     let writes = report.overload.writes.as_ref().map(|measurement| {
         format!(
-            "write burst: failed_queries={} p99_ms={} failed_writes={} {}",
+            "write burst: failed_queries={} p99_ms={} failed_writes={} write_p99_ms={} {}",
             measurement.figures.queries.failed_count,
             measurement.figures.queries.p99_ms,
             measurement.figures.writes.failed_count,
+            measurement.figures.writes.p99_ms,
             format_load(measurement)
         )
     });
