@@ -1,6 +1,7 @@
 //! The rate of writes that this node can apply without delaying its queries, and each replica's
-//! part of it. See journal/1640-write-admission.md.
+//! part of it. See journal/1640-write-admission.md and journal/2000-write-bursts.md.
 
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -11,15 +12,20 @@ use raftvec_resources::get_core_count;
 
 /// The messages and the log write of one entry take as much CPU time as this many bytes of rows.
 const ENTRY_OVERHEAD_BYTES: u64 = 8 << 10;
-/// Writes keep this rate whatever the queries' delay. It takes about a tenth of a core.
-const MIN_BYTES_PER_S_PER_CORE: f64 = 4e6;
-/// A longer mean wait of queries lowers the budget.
-const TARGET_DELAY: Duration = Duration::from_millis(4);
+/// Whatever the queries' delay, writes keep this multiple of their usual rate.
+const USUAL_RATE_MULTIPLE: f64 = 1.5;
+/// Bounds that floor. Its end takes up to a third of a core.
+const FLOOR_BYTES_PER_S_PER_CORE: RangeInclusive<f64> = 1e6..=4e6;
+/// The usual rate covers about this long.
+const USUAL_TIME_CONSTANT: Duration = Duration::from_secs(5);
+/// A longer mean wait of queries lowers the budget. One full batch of queries causes half of it.
+const TARGET_DELAY: Duration = Duration::from_millis(6);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 /// The rates cover about this long.
 const TIME_CONSTANT: Duration = Duration::from_millis(60);
-const DECREASE_FACTOR: f64 = 0.7;
-const INCREASE_FACTOR: f64 = 1.05;
+/// An update multiplies the budget by this power of the target over the delay, within [`UPDATE_FACTORS`].
+const DELAY_EXPONENT: f64 = 0.3;
+const UPDATE_FACTORS: RangeInclusive<f64> = 0.7..=1.05;
 /// The budget ends at this multiple of the applied rate. No leader then has a backlog to release.
 const UNUSED_BUDGET_RATIO: f64 = 8.0;
 
@@ -53,7 +59,11 @@ struct ReplicaUsage {
 }
 
 struct WriteBudget {
-    min_bytes_per_s: f64,
+    core_count: f64,
+    /// Over [`USUAL_TIME_CONSTANT`].
+    mean_bytes_per_s: f64,
+    /// That mean, but without any rise since the budget began. A lasting burst would raise its own floor.
+    usual_bytes_per_s: f64,
     /// Both are infinite while queries do not wait.
     node_bytes_per_s: f64,
     shard_bytes_per_s: f64,
@@ -64,7 +74,9 @@ struct WriteBudget {
 impl WriteBudget {
     fn new(core_count: usize, now: Instant) -> Self {
         Self {
-            min_bytes_per_s: MIN_BYTES_PER_S_PER_CORE * core_count as f64,
+            core_count: core_count as f64,
+            mean_bytes_per_s: 0.0,
+            usual_bytes_per_s: 0.0,
             node_bytes_per_s: f64::INFINITY,
             shard_bytes_per_s: f64::INFINITY,
             usages: HashMap::new(),
@@ -90,16 +102,39 @@ impl WriteBudget {
         });
         let rates = Vec::from_iter(self.usages.values().map(|usage| usage.bytes_per_s));
         let total_rate: f64 = rates.iter().sum();
-        let budget = self.node_bytes_per_s;
-        self.node_bytes_per_s = if get_query_delay() > TARGET_DELAY {
-            (budget.min(total_rate) * DECREASE_FACTOR).max(self.min_bytes_per_s)
-        } else if budget > UNUSED_BUDGET_RATIO * total_rate.max(self.min_bytes_per_s) {
+        let (budget, floor) = (
+            self.node_bytes_per_s,
+            self.update_floor(total_rate, interval),
+        );
+        let delay_ratio = TARGET_DELAY.div_duration_f64(get_query_delay());
+        let factor = clamp_value(delay_ratio.powf(DELAY_EXPONENT), UPDATE_FACTORS);
+        self.node_bytes_per_s = if factor < 1.0 {
+            (budget.min(total_rate) * factor).max(floor)
+        } else if budget > UNUSED_BUDGET_RATIO * total_rate.max(floor) {
             f64::INFINITY
         } else {
-            budget * INCREASE_FACTOR.powf(interval.div_duration_f64(UPDATE_INTERVAL))
+            budget * factor.powf(interval.div_duration_f64(UPDATE_INTERVAL))
         };
         self.shard_bytes_per_s = compute_fair_share(self.node_bytes_per_s, rates);
     }
+
+    /// Records that the node has applied `bytes_per_s` for `interval`, and returns the least budget.
+    fn update_floor(&mut self, bytes_per_s: f64, interval: Duration) -> f64 {
+        // A bulk load would otherwise raise the floor for a minute after its end.
+        let sample = bytes_per_s.min(FLOOR_BYTES_PER_S_PER_CORE.end() * self.core_count);
+        let weight = interval.div_duration_f64(interval + USUAL_TIME_CONSTANT);
+        self.mean_bytes_per_s += (sample - self.mean_bytes_per_s) * weight;
+        self.usual_bytes_per_s = match self.node_bytes_per_s.is_finite() {
+            true => self.mean_bytes_per_s.min(self.usual_bytes_per_s),
+            false => self.mean_bytes_per_s,
+        };
+        let floor = USUAL_RATE_MULTIPLE * self.usual_bytes_per_s / self.core_count;
+        clamp_value(floor, FLOOR_BYTES_PER_S_PER_CORE) * self.core_count
+    }
+}
+
+fn clamp_value(value: f64, range: RangeInclusive<f64>) -> f64 {
+    value.clamp(*range.start(), *range.end())
 }
 
 /// Returns the max-min fair share of `budget`: a rate below it is kept, and the others divide the rest.
@@ -119,8 +154,8 @@ mod tests {
     use super::*;
 
     const STEP_S: f64 = 0.001;
-    /// The CPU time of a byte.
-    const BYTE_COST_S: f64 = 0.1 / MIN_BYTES_PER_S_PER_CORE;
+    /// The CPU time of a byte, as measured with writes of 20 rows.
+    const BYTE_COST_S: f64 = 75e-9;
 
     /// One core, whose queries get the time that writes leave. Leaders learn of a limit 5 ms late.
     struct Node {
@@ -170,11 +205,11 @@ mod tests {
 
     #[test]
     fn burst_of_writes_waits_instead_of_the_queries_and_then_drains() {
-        let (mut node, usual_loads) = (Node::new(), [0.003; 12]);
-        assert_eq!(node.run(0.8, usual_loads, 1), 0.0);
-        let burst_delay_ms = node.run(0.8, usual_loads.map(|load| 12.0 * load), 3);
+        let (mut node, usual_loads) = (Node::new(), [0.005; 12]);
+        assert_eq!(node.run(0.8, usual_loads, 10), 0.0);
+        let burst_delay_ms = node.run(0.8, usual_loads.map(|load| 10.0 * load), 3);
         assert!(node.backlogs[0] > 0.0);
-        let drain_delay_ms = node.run(0.8, usual_loads, 8);
+        let drain_delay_ms = node.run(0.8, usual_loads, 12);
         assert!(
             burst_delay_ms.max(drain_delay_ms) < 20.0,
             "burst_delay_ms={burst_delay_ms}, drain_delay_ms={drain_delay_ms}"
@@ -186,11 +221,13 @@ mod tests {
     #[test]
     fn query_overload_slows_only_the_shard_with_a_bulk_load_and_never_stops_it() {
         let (mut node, mut loads) = (Node::new(), [0.003; 12]);
-        (loads[0], loads[1]) = (1.0, 0.02);
-        node.run(3.0, loads, 5);
+        (loads[0], loads[1]) = (0.0, 0.03);
+        node.run(0.5, loads, 30);
+        loads[0] = 1.0;
+        node.run(3.0, loads, 60);
         assert_eq!(node.backlogs[1..], [0.0; 11]);
         let bulk_load = node.budget.shard_bytes_per_s * BYTE_COST_S;
-        assert!((0.049..0.051).contains(&bulk_load), "{bulk_load}");
+        assert!((0.029..0.034).contains(&bulk_load), "{bulk_load}");
     }
 
     #[test]
