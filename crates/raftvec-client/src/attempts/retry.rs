@@ -62,6 +62,8 @@ pub(crate) struct ShardCall<'a> {
     destination: Destination,
     hedge_policy: &'a HedgePolicy,
     hedge_delay: Duration,
+    /// The timeout of `hedge_policy` at the start, which bounds this call's sample.
+    initial_timeout: Duration,
     hedge_permit: Option<SemaphorePermit<'a>>,
     /// Whether the budget has paid for the next attempt.
     is_next_attempt_paid: bool,
@@ -92,7 +94,8 @@ impl<'a> ShardCall<'a> {
             shard,
             destination,
             hedge_policy,
-            hedge_delay: hedge_policy.delay.get_timeout(),
+            hedge_delay: hedge_policy.get_hedge_delay(),
+            initial_timeout: hedge_policy.delay.get_timeout(),
             hedge_permit: None,
             is_next_attempt_paid: false,
             primary: None,
@@ -372,7 +375,7 @@ impl<'a> ShardCall<'a> {
         }
         self.hedge_policy
             .delay
-            .record_sample(latency, self.hedge_delay);
+            .record_sample(latency, self.initial_timeout);
     }
 
     /// Schedules the next attempt, or returns `error` if it is final.

@@ -13,7 +13,7 @@ use crate::routing::ShardState;
 
 /// A read joins an open batch only if its replica is at most this much slower than the best one.
 /// A batch that one shard has opened on a busy node would otherwise attract the reads of all shards.
-const MAX_BATCH_LATENCY_EXCESS: Duration = Duration::from_millis(3);
+const MAX_BATCH_LATENCY_EXCESS: Duration = Duration::from_millis(1);
 
 /// Which replicas may take a request.
 #[derive(Clone, Copy)]

@@ -14,6 +14,10 @@ const MEAN_MULTIPLE: u32 = 4;
 const MAX_GROWTH_FACTOR: u32 = 2;
 const SMOOTHING_DIVISOR: u64 = 16;
 pub(crate) const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(15);
+/// A later hedge of a lookup, after the wait for a batch, would miss the latency target of 50 ms.
+const MAX_TIMELY_DELAY: Duration = Duration::from_millis(22);
+/// That limit never makes the delay shorter than this multiple of the mean latency.
+const MIN_MEAN_MULTIPLE: u32 = 2;
 const MIN_SCAN_OR_WRITE_DELAY: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// When all replicas are slow or down, this keeps further rounds, and the hedges of scans and writes,
@@ -58,9 +62,9 @@ impl AdaptiveTimeout {
 
 /// The hedge delay and the hedge budget of one class of requests to one shard.
 pub(crate) struct HedgePolicy {
-    /// How long an attempt runs alone. It follows the mean latency, so that a saturated shard does
-    /// not receive every request twice.
+    /// Follows the mean latency, so that a saturated shard does not receive every request twice.
     pub delay: AdaptiveTimeout,
+    max_timely_delay: Duration,
     /// Only writes set it.
     pub last_success_time: Timestamp,
     permits: Semaphore,
@@ -68,15 +72,22 @@ pub(crate) struct HedgePolicy {
 
 impl HedgePolicy {
     pub fn new(class: RequestClass) -> Self {
+        let (min_delay, max_timely_delay) = match class.is_lookup() {
+            true => (MIN_LOOKUP_DELAY, MAX_TIMELY_DELAY),
+            false => (MIN_SCAN_OR_WRITE_DELAY, MAX_TIMEOUT),
+        };
         Self {
-            delay: AdaptiveTimeout::new(if class.is_lookup() {
-                MIN_LOOKUP_DELAY
-            } else {
-                MIN_SCAN_OR_WRITE_DELAY
-            }),
+            delay: AdaptiveTimeout::new(min_delay),
+            max_timely_delay,
             last_success_time: Timestamp::new(),
             permits: Semaphore::new(MAX_HEDGED_CALL_COUNT),
         }
+    }
+
+    /// Returns how long an attempt runs alone.
+    pub fn get_hedge_delay(&self) -> Duration {
+        let max_delay = (self.delay.get_mean() * MIN_MEAN_MULTIPLE).max(self.max_timely_delay);
+        self.delay.get_timeout().min(max_delay)
     }
 
     /// Waits until a call may run several attempts at once, or further rounds of attempts.
