@@ -39,6 +39,8 @@ pub struct ReadyRead {
     pub arrival_time: Instant,
     /// When the read began to wait for the log.
     pub log_wait_start_time: Instant,
+    /// Whether it had its turn in the inline lane then.
+    pub has_had_turn: bool,
 }
 
 pub struct ReadExecutor {
@@ -87,6 +89,7 @@ impl ReadExecutor {
         // A preemption must not make the hedge of a query that is known to be cheap fail.
         let is_limited_hedge = read.request.is_hedge && (cost.is_none() || work == Work::Scan);
         let (costs, admission_rank) = (self.costs.clone(), read.request.admission_rank);
+        let has_had_turn = read.has_had_turn;
         let evaluate = move || {
             if deadline.is_expired() {
                 return Err(Error::deadline_exceeded(format!(
@@ -123,7 +126,7 @@ impl ReadExecutor {
         };
         let (_reservation, response) = self
             .scheduler
-            .run_ranked_job(flow, admission_rank, evaluate)
+            .run_ranked_job(flow, admission_rank, has_had_turn, evaluate)
             .await?;
         Ok(response)
     }

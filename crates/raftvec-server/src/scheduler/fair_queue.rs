@@ -1,8 +1,8 @@
 //! Start-time fair queueing: the next job is that of the tenant which has used the least time,
 //! relative to its usual use.
 //!
-//! It starts only once jobs have waited for a while. The tenant with the most queries would
-//! otherwise wait for the whole of every short backlog, and lengthen the shard's p99.
+//! Short jobs keep the order of their arrival while their tenant stays near its usual use. The busiest
+//! tenants would otherwise wait for the whole of every backlog. See journal/2001-order-of-work.md.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -24,6 +24,13 @@ const SHARED_TENANT: TenantKey = TenantKey::MAX;
 const MAX_USUAL_WAIT: Duration = Duration::from_millis(10);
 /// The mean duration covers about this many jobs.
 const DURATION_SAMPLE_COUNT: u32 = 256;
+/// Each job advances the virtual time by this share of its duration. The busiest tenant thus keeps the
+/// order of arrival while it takes up to this share of the lane, and the others in proportion.
+const TIMELY_SHARE: f64 = 0.75;
+/// Replaces it while a flow is overloaded, so that the excess waits and the other tenants do not.
+const OVERLOADED_TIMELY_SHARE: f64 = 0.3;
+/// The virtual time that a tenant can save, for each job that can run at a time.
+const MAX_SAVED_TIME: Duration = Duration::from_millis(25);
 const CONTROLLER_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A job that has left the queue.
@@ -37,6 +44,8 @@ pub enum Dequeued {
 pub struct FairQueue {
     /// Jobs that have waited for less than `max_fifo_wait`, in the order of their arrival.
     recent_jobs: VecDeque<Job>,
+    /// They have had a turn, and go first while their tenants are within their shares.
+    resumed_jobs: VecDeque<Job>,
     max_fifo_wait: Duration,
     /// The jobs that can run at a time.
     parallelism: u32,
@@ -49,7 +58,7 @@ pub struct FairQueue {
     insertion_count: u64,
     /// For each tenant slot, the virtual time in nanoseconds at which its next job starts.
     start_times: Box<[u64]>,
-    /// The start time of the last job. An idle tenant saves no time from before it.
+    /// At least the start time of the last job.
     virtual_time: u64,
     /// Of `jobs`.
     job_count: usize,
@@ -65,6 +74,7 @@ impl FairQueue {
     pub fn new(max_fifo_wait: Duration, parallelism: usize) -> Self {
         Self {
             recent_jobs: VecDeque::new(),
+            resumed_jobs: VecDeque::new(),
             max_fifo_wait,
             parallelism: parallelism as u32,
             mean_duration: Duration::ZERO,
@@ -82,26 +92,39 @@ impl FairQueue {
     }
 
     pub fn get_job_count(&self) -> usize {
-        self.job_count + self.recent_jobs.len()
+        self.job_count + self.recent_jobs.len() + self.resumed_jobs.len()
     }
 
     /// Returns `job` as an error if its rank exceeds its flow's limit, or the oldest job of its flow
     /// has waited too long.
-    pub fn push_job(&mut self, job: Job) -> Result<(), Job> {
+    pub fn push_job(&mut self, mut job: Job) -> Result<(), Job> {
         let now = job.arrival_time;
+        // Jobs that arrive with no work between them must not tie.
+        self.virtual_time += u64::from(self.keeps_arrival_order());
+        job.virtual_arrival_time = self.virtual_time;
         if self.is_overloaded() && now >= self.next_sweep_time {
             (self.controllers).retain(|_, controller| controller.check_overload(now));
             self.next_sweep_time = now + CONTROLLER_SWEEP_INTERVAL;
         }
-        if self.max_fifo_wait.is_zero() || job.flow.is_delayed() || self.is_overloaded() {
+        if !self.keeps_arrival_order() || job.flow.is_delayed() {
             return self.push_to_flow(job);
+        } else if job.is_resumed && !self.controllers.contains_key(&job.flow) {
+            self.resumed_jobs.push_back(job);
+        } else if self.is_overloaded() {
+            return self.push_to_flow(job);
+        } else {
+            self.recent_jobs.push_back(job);
         }
-        self.recent_jobs.push_back(job);
         Ok(())
     }
 
     fn is_overloaded(&self) -> bool {
         !self.controllers.is_empty()
+    }
+
+    /// The lanes of long jobs, which have no `max_fifo_wait`, order all of them by their tenants' use.
+    fn keeps_arrival_order(&self) -> bool {
+        !self.max_fifo_wait.is_zero()
     }
 
     fn push_to_flow(&mut self, mut job: Job) -> Result<(), Job> {
@@ -178,6 +201,13 @@ impl FairQueue {
         now: Instant,
         is_eligible: impl Fn(Flow) -> bool,
     ) -> Option<Dequeued> {
+        while let Some(job) = self.resumed_jobs.pop_front() {
+            if self.update_start_time(job.flow, self.virtual_time) == self.virtual_time {
+                return Some(Dequeued::Ready(job));
+            } else if let Err(job) = self.push_to_flow(job) {
+                return Some(Dequeued::Expired(job));
+            }
+        }
         let max_fifo_wait = self.max_fifo_wait;
         let is_late = |job: &mut Job| now - job.arrival_time > max_fifo_wait;
         while let Some(job) = self.recent_jobs.pop_front_if(is_late) {
@@ -187,7 +217,7 @@ impl FairQueue {
         }
         let Some(flow) = self.remove_next_flow(is_eligible) else {
             let job = self.recent_jobs.pop_front()?;
-            self.virtual_time = self.update_start_time(job.flow);
+            self.virtual_time = self.update_start_time(job.flow, self.virtual_time);
             return Some(Dequeued::Ready(job));
         };
         let jobs = self.jobs.get_mut(&flow)?;
@@ -225,6 +255,13 @@ impl FairQueue {
             charge = charge.mul_f64(self.weights.compute_cost_factor(slot));
         }
         self.start_times[slot] += charge.as_nanos() as u64;
+        if self.keeps_arrival_order() {
+            let share = match self.is_overloaded() {
+                true => OVERLOADED_TIMELY_SHARE,
+                false => TIMELY_SHARE,
+            };
+            self.virtual_time += duration.mul_f64(share).as_nanos() as u64;
+        }
     }
 
     fn remove_next_flow(&mut self, is_eligible: impl Fn(Flow) -> bool) -> Option<Flow> {
@@ -239,7 +276,7 @@ impl FairQueue {
                 return None;
             }
             self.order.remove(&key);
-            if key.0 == *self.get_start_time(flow) {
+            if key.0 >= *self.get_start_time(flow) {
                 self.virtual_time = self.virtual_time.max(key.0);
                 return Some(flow);
             }
@@ -248,14 +285,20 @@ impl FairQueue {
         }
     }
 
-    fn update_start_time(&mut self, flow: Flow) -> u64 {
-        let start_time = self.virtual_time.max(*self.get_start_time(flow));
-        *self.get_start_time(flow) = start_time;
-        start_time
+    /// Returns the virtual time at which a job of `flow` that arrived at `arrival_time` starts.
+    fn update_start_time(&mut self, flow: Flow, arrival_time: u64) -> u64 {
+        let (min_start_time, saved_time) = match self.keeps_arrival_order() && !flow.is_delayed() {
+            true => (arrival_time, MAX_SAVED_TIME * self.parallelism),
+            false => (self.virtual_time, Duration::ZERO),
+        };
+        let start_time = self.get_start_time(flow);
+        *start_time =
+            (*start_time).max(min_start_time.saturating_sub(saved_time.as_nanos() as u64));
+        min_start_time.max(*start_time)
     }
 
     fn insert_flow(&mut self, flow: Flow) {
-        let start_time = self.update_start_time(flow);
+        let start_time = self.update_start_time(flow, self.jobs[&flow][0].virtual_arrival_time);
         self.insertion_count += 1;
         self.order.insert((start_time, self.insertion_count), flow);
     }
@@ -310,6 +353,18 @@ mod tests {
             counts[index] += 1;
         }
         counts
+    }
+
+    /// Runs jobs of 1 ms, and returns the index of the first one of tenant 2.
+    fn find_second_tenant(queue: &mut FairQueue, now: Instant) -> Option<usize> {
+        let mut tenants = std::iter::from_fn(|| {
+            let Dequeued::Ready(job) = queue.pop_job(now, |_| true)? else {
+                panic!("expected a ready job");
+            };
+            queue.charge_flow(job.flow, MILLISECOND, now - job.arrival_time);
+            Some(job.flow.tenant)
+        });
+        tenants.position(|tenant| tenant == 2)
     }
 
     #[test]
@@ -367,24 +422,36 @@ mod tests {
     }
 
     #[test]
-    fn jobs_run_in_the_order_of_their_arrival_until_they_are_late() {
-        for (wait, expected_tenants) in
-            [(MILLISECOND, [1, 1, 1, 2]), (2 * MILLISECOND, [1, 2, 1, 1])]
-        {
+    fn late_jobs_keep_the_order_of_their_arrival_until_their_tenant_exceeds_its_share() {
+        for (wait, first_count, expected_index) in [
+            (MILLISECOND, 200, 200),
+            (2 * MILLISECOND, 20, 20),
+            (2 * MILLISECOND, 200, 26),
+        ] {
             let (mut queue, start) = (FairQueue::new(MILLISECOND, 1), Instant::now());
-            for tenant in [1, 1, 1, 2] {
-                assert!(push_job(
-                    &mut queue,
-                    Flow::new(tenant, Work::CheapRead),
-                    start
-                ));
+            // The tenants are idle for long enough to save time.
+            queue.charge_flow(Flow::new(3, Work::Scan), 100 * MILLISECOND, wait);
+            for tenant in std::iter::repeat_n(1, first_count).chain([2]) {
+                let flow = Flow::new(tenant, Work::SmallWrite);
+                assert!(push_job(&mut queue, flow, start));
             }
-            let tenants = [(); 4].map(|()| match queue.pop_job(start + wait, |_| true) {
-                Some(Dequeued::Ready(job)) => job.flow.tenant,
-                _ => panic!("expected a ready job"),
-            });
-            assert_eq!(tenants, expected_tenants);
+            let index = find_second_tenant(&mut queue, start + wait);
+            assert_eq!(index, Some(expected_index));
         }
+    }
+
+    #[test]
+    fn resumed_jobs_go_first_only_within_the_share_of_their_tenant() {
+        let (mut queue, start) = (FairQueue::new(MILLISECOND, 1), Instant::now());
+        queue.charge_flow(Flow::new(3, Work::Scan), 100 * MILLISECOND, MILLISECOND);
+        assert!(push_job(&mut queue, Flow::new(2, Work::SmallWrite), start));
+        for _ in 0..200 {
+            let mut job = Job::new(Flow::new(1, Work::SmallWrite), drop);
+            (job.arrival_time, job.is_resumed) = (start, true);
+            assert!(queue.push_job(job).is_ok());
+        }
+        let index = find_second_tenant(&mut queue, start + 2 * MILLISECOND);
+        assert_eq!(index, Some(101));
     }
 
     #[test]

@@ -11,9 +11,9 @@ use super::job::{Job, get_current_lane};
 /// A worker lets the sockets and all other tasks run after this long.
 const TIME_SLICE: Duration = Duration::from_micros(400);
 /// A tenant that floods the node delays the others by this much.
-const MAX_FIFO_WAIT: Duration = Duration::from_millis(10);
+pub(super) const MAX_FIFO_WAIT: Duration = Duration::from_millis(10);
 /// A job that took longer was probably preempted, which must not delay its tenant further.
-const MAX_CHARGE: Duration = Duration::from_millis(2);
+pub(super) const MAX_CHARGE: Duration = Duration::from_millis(2);
 /// Waking a thread costs as much as a job, so a further worker needs this many waiting jobs.
 const JOB_COUNT_PER_WORKER: usize = 4;
 

@@ -131,9 +131,18 @@ pub fn get_current_lane() -> Option<Lane> {
     CURRENT_LANE.get()
 }
 
+/// Returns whether the caller is part of a job of the inline lane, and so has waited for its turn.
+pub fn has_inline_turn() -> bool {
+    get_current_lane() == Some(Lane::Inline)
+}
+
 pub struct Job {
     pub(super) flow: Flow,
     pub(super) arrival_time: Instant,
+    /// The virtual time of its queue at its arrival.
+    pub(super) virtual_arrival_time: u64,
+    /// Whether its request has had a turn in the inline lane, and has then waited for the log.
+    pub(super) is_resumed: bool,
     admission_rank: u32,
     /// That of its flow when it leaves the queue, or 0 if the flow is not overloaded.
     pub(super) admission_limit: u32,
@@ -146,6 +155,8 @@ impl Job {
         Self {
             flow,
             arrival_time: Instant::now(),
+            virtual_arrival_time: 0,
+            is_resumed: false,
             admission_rank: 0,
             admission_limit: 0,
             handler: Box::new(handler),

@@ -5,6 +5,8 @@
 //! runs on a blocking thread, where the operating system can preempt it.
 
 mod admission_controller;
+#[cfg(test)]
+mod cluster_tests;
 mod fair_queue;
 mod inline_lane;
 mod job;
@@ -26,8 +28,8 @@ use raftvec_resources::get_memory_budget;
 use tokio::sync::{Notify, oneshot};
 
 use self::inline_lane::InlineLane;
-pub use self::job::{Flow, Job, TenantKey, Work, get_admission_limit};
-use self::job::{Lane, get_current_lane};
+use self::job::Lane;
+pub use self::job::{Flow, Job, TenantKey, Work, get_admission_limit, has_inline_turn};
 use self::thread_lane::ThreadLane;
 
 /// Bounds the threads that flows without a running job start while all cores have one.
@@ -81,14 +83,16 @@ impl Scheduler {
         T: Send + 'static,
         F: FnOnce() -> Result<T> + Send + 'static,
     {
-        self.run_ranked_job(flow, 0, compute)
+        self.run_ranked_job(flow, 0, false, compute)
     }
 
-    /// Like [`Self::run_job`], for a read that has an `admission_rank`.
+    /// Like [`Self::run_job`], for a read that has an `admission_rank`. It `is_resumed` if it began
+    /// with [`has_inline_turn`], and then does not wait behind the requests that arrived later.
     pub fn run_ranked_job<T, F>(
         &self,
         flow: Flow,
         admission_rank: u32,
+        is_resumed: bool,
         compute: F,
     ) -> impl Future<Output = Result<T>> + use<T, F>
     where
@@ -97,16 +101,17 @@ impl Scheduler {
     {
         let lane = flow.work.get_lane();
         // The call that contains this job has already waited for its turn.
-        if lane == Lane::Inline && get_current_lane() == Some(Lane::Inline) && !flow.is_delayed() {
+        if lane == Lane::Inline && has_inline_turn() && !flow.is_delayed() {
             return Either::Left(ready(catch_panic(compute)));
         }
         let (sender, receiver) = oneshot::channel();
-        let job = Job::new(flow, move |admission| {
+        let mut job = Job::new(flow, move |admission| {
             if !sender.is_closed() {
                 _ = sender.send(admission.and_then(|()| catch_panic(compute)));
             }
         })
         .with_admission_rank(admission_rank);
+        job.is_resumed = is_resumed;
         match lane {
             Lane::Inline => self.inline_lane.submit_jobs([job]),
             Lane::Compute => self.compute_lane.submit_job(job),

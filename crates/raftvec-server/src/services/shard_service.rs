@@ -18,7 +18,7 @@ use crate::read::read_executor::{ReadExecutor, ReadyRead};
 use crate::resharding::{
     admit_move_request, find_pending_override, wait_for_move, wait_for_override_recovery,
 };
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, has_inline_turn};
 use crate::shard_machine::command_scope::get_read_scope;
 use crate::write::admission::admit_write;
 use crate::write::deleted_writes::check_deleted_writes;
@@ -130,7 +130,7 @@ impl ShardService {
         arrival_time: Instant,
     ) -> Result<ReadResponse> {
         let machine = shard.machine.clone();
-        let log_wait_start_time = Instant::now();
+        let (log_wait_start_time, has_had_turn) = (Instant::now(), has_inline_turn());
         let permit = shard
             .replica
             .wait_for_scoped_read(
@@ -161,6 +161,7 @@ impl ShardService {
             _permit: permit,
             arrival_time,
             log_wait_start_time,
+            has_had_turn,
         };
         let mut result = self.read_executor.run_read(read).await;
         if let Ok(ReadResponse {
