@@ -26,6 +26,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ROWS_PER_APPEND: usize = 64;
 const WARMUP_QUERY_COUNT: usize = 4000;
+const ROWS_PER_REPORT: usize = 500_000;
 const LOAD_COUNT: usize = 3;
 const FLOATS_PER_LINE: usize = 16;
 
@@ -51,6 +52,9 @@ struct Arguments {
     /// Replaces `k` for the queries with a filter.
     #[arg(long, default_value_t = 40)]
     filtered_k: usize,
+    /// A tenant with this many rows gets a graph.
+    #[arg(long, default_value_t = usize::MAX)]
+    graph_threshold: usize,
     /// Also measures a load from memory and a purge.
     #[arg(long)]
     measures_load: bool,
@@ -176,15 +180,32 @@ impl SlotFilter for &Filter {
     }
 }
 
-fn build_index(config: IndexConfig, rows: Rows, rows_per_tenant: usize) -> GenerationIndex {
+fn build_index(
+    config: IndexConfig,
+    rows: Rows,
+    rows_per_tenant: usize,
+    graph_threshold: usize,
+) -> GenerationIndex {
     let index = GenerationIndex::new(config);
     index.enable_cells();
-    index.set_graph_threshold(usize::MAX);
+    index.set_graph_threshold(graph_threshold);
     let pairs = Vec::from_iter((0..).zip(rows.components.chunks(rows.dimension)));
     (pairs.par_chunks(rows_per_tenant).enumerate()).for_each(|(tenant, pairs)| {
-        for batch in pairs.chunks(ROWS_PER_APPEND) {
-            index.append_rows(tenant as u32, batch, Placement::Nearest);
-            while index.run_maintenance(&rows) {}
+        for (part, pairs) in pairs.chunks(ROWS_PER_REPORT).enumerate() {
+            let start = get_thread_cpu_time();
+            for batch in pairs.chunks(ROWS_PER_APPEND) {
+                index.append_rows(tenant as u32, batch, Placement::Nearest);
+                while index.run_maintenance(&rows) {}
+            }
+            if pairs.len() == rows.components.len() / rows.dimension
+                || pairs.len() == ROWS_PER_REPORT
+            {
+                let time = (get_thread_cpu_time() - start) / pairs.len() as u32;
+                println!(
+                    "# first_row={} import_cpu_per_row={time:.1?}",
+                    part * ROWS_PER_REPORT
+                );
+            }
         }
     });
     index
@@ -204,14 +225,13 @@ fn measure_tenants(arguments: &Arguments, row_count: usize) -> Result<()> {
         components,
     };
     let store = MemoryStore::default();
-    let root = (build_index(config, rows, row_count)
-        .capture(0)
-        .save(&store)?)
-    .encode_root();
+    let index = build_index(config, rows, row_count, arguments.graph_threshold);
+    let root = index.capture(0).save(&store)?.encode_root();
+    drop(index);
     let load_copy = |_| {
         let index = GenerationIndex::load(config, 0, &root, &store, &rows)?;
         index.enable_cells();
-        index.set_graph_threshold(usize::MAX);
+        index.set_graph_threshold(arguments.graph_threshold);
         while index.run_maintenance(&rows) {}
         Ok(index)
     };

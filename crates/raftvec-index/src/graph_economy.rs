@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicI64, AtomicU32, AtomicUsize};
 const MIN_SAMPLE_COUNT: u32 = 4;
 /// A mean follows about this many searches.
 const MAX_SAMPLE_COUNT: u32 = 32;
-/// A graph makes ordinary queries about as cheap as cells do here, and under half as dear at the second
-/// size (journal 1600).
+/// A graph makes queries about as cheap as cells do here, and a third as dear at the second size (journal 1923).
 const DEFAULT_MIN_ROW_COUNT: usize = 100_000;
 const DEFAULT_EAGER_ROW_COUNT: usize = 500_000;
 const FILTER_CLASS_COUNT: usize = 10;

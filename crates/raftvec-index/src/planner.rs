@@ -1,6 +1,6 @@
 //! The cost model that chooses between a graph search and a scan of cells or of records.
 //!
-//! The unit of cost is the scan of one record, about 5 ns at 128 dimensions.
+//! The unit of cost is the scan of one record, about 12 ns at 128 dimensions if it is not in the caches.
 
 use std::time::Duration;
 
@@ -29,18 +29,19 @@ const EXPANSIONS_PER_LINK: usize = 250;
 /// Before a graph is built, its beams are expected to have this width, plus a number per result.
 const TYPICAL_BEAM_WIDTH: usize = 150;
 const TYPICAL_WIDTH_PER_RESULT: usize = 3;
-/// What a search of cells spends on each centroid, scanned cell and code, relative to one sketch.
-const SKETCHES_PER_CENTROID: usize = 3;
-const SKETCHES_PER_CELL: usize = 100;
-const SKETCHES_PER_CODE: usize = 15;
+/// The cost of one sketch of a cell, at any dimension (journal 1923).
+const CELL_SKETCH_COST: f64 = 0.11;
+/// What a search of cells spends on each routing code, scanned cell, code and slot of a filter, relative to one sketch.
+const SKETCHES_PER_CENTROID: usize = 4;
+const SKETCHES_PER_CELL: usize = 50;
+const SKETCHES_PER_CODE: usize = 90;
+const SKETCHES_PER_TESTED_SLOT: usize = 25;
 /// What completing a graph's results costs besides the centroids, in sketches.
-const SUPPLEMENT_SKETCH_COUNT: usize = 5000;
+const SUPPLEMENT_SKETCH_COUNT: usize = 10_000;
 const ROWS_PER_CENTROID: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CostModel {
-    /// Cost of scanning the sketch of one row of a cell.
-    pub cell_sketch_cost: f64,
     /// Cost of expanding one node.
     pub expansion_cost: usize,
     /// Cost of one call of a filter.
@@ -53,14 +54,12 @@ pub(crate) struct CostModel {
 
 impl CostModel {
     pub fn new(dimension: usize) -> Self {
-        let chunk_count = dimension.div_ceil(128).max(1) as f64;
+        let chunk_count = dimension.div_ceil(128).max(1) as u64;
         Self {
-            // A sketch grows only beyond 768 dimensions, and an expansion from 128 on (journal 1600).
-            cell_sketch_cost: 0.28 * (chunk_count / 6.0).max(1.0) / (0.85 + 0.15 * chunk_count),
             expansion_cost: EXPANSION_COST,
             filter_cost: FILTER_COST_BYTES / dimension.max(128) as f64,
             sketch_cost: SKETCH_COST_RATIO,
-            unit_nanoseconds: 3 + 3 * chunk_count as u64,
+            unit_nanoseconds: 9 + 3 * chunk_count,
         }
     }
 
@@ -96,11 +95,11 @@ impl CostModel {
 
     pub fn convert_cell_cost(self, cost: SearchCost) -> usize {
         let sketch_count = cost.sketch_count
-            + cost.tested_count
+            + SKETCHES_PER_TESTED_SLOT * cost.tested_count
             + SKETCHES_PER_CENTROID * cost.centroid_count
             + SKETCHES_PER_CELL * cost.cell_count
             + SKETCHES_PER_CODE * cost.code_count;
-        (self.cell_sketch_cost * sketch_count as f64) as usize
+        (CELL_SKETCH_COST * sketch_count as f64) as usize
     }
 
     /// Returns the cost of completing a graph's results from the cells of `slot_count` slots.
