@@ -26,7 +26,7 @@ use crate::keyed_request::KeyedRequest;
 use crate::model_header::{MODEL_HEADER, ModelNames};
 use crate::refusal_layer::RequestTarget;
 use crate::response_format::{PointsResult, ResponseFormat};
-use crate::session_header::{merge_request_tokens, register_session};
+use crate::session_header::merge_request_tokens;
 
 const TENANT_HEADER: &str = "x-raftvec-tenant";
 const ROUTING_HEADER: &str = "x-raftvec-routing";
@@ -125,7 +125,8 @@ impl Context {
             start_time,
         } = request;
         let caller = Caller::from_extensions(&parts.extensions)?;
-        let target: Arc<RequestTarget> = parts.extensions.remove().unwrap_or_default();
+        let target: Arc<RequestTarget> =
+            (parts.extensions.remove()).expect("a RefusalRecorder wraps every route");
         target.set_collection(&path.collection);
         caller.count_request().inspect_err(|_| {
             let header_tenant = get_header(&parts.headers, TENANT_HEADER).ok().flatten();
@@ -150,8 +151,9 @@ impl Context {
             Some(_) => state.client.open_session(&path.collection),
             None => (state.client.with_extended_write_timeouts()).open_session(&path.collection),
         };
-        let session = apply_headers(state, session, &parts.headers)?;
-        register_session(&parts.extensions, &session);
+        let response_token = merge_request_tokens(&parts.headers, session)?;
+        let session = apply_headers(state, &response_token.session, &parts.headers)?;
+        target.set_response_token(response_token);
         Ok(Self {
             format: ResponseFormat {
                 grpc_route,
@@ -373,14 +375,13 @@ fn apply_query_parameters(
     }
 }
 
-fn apply_headers(state: &RouterState, session: Session, headers: &HeaderMap) -> Result<Session> {
-    let session = merge_request_tokens(headers, session)?;
+fn apply_headers(state: &RouterState, session: &Session, headers: &HeaderMap) -> Result<Session> {
     // A response also has old positions of other shards, which must not weaken the next read.
     let session = match session.get_token() {
         Some(token) if !token.positions.is_empty() => {
             session.with_session_reads_of(&token.collection_uuid)
         }
-        _ if raftvec_mutation::is_enabled(Mutation::ReuseResponseToken) => session,
+        _ if raftvec_mutation::is_enabled(Mutation::ReuseResponseToken) => session.clone(),
         _ => session.with_linearizable_reads(),
     };
     match get_header(headers, ROUTING_HEADER)? {
@@ -426,7 +427,8 @@ mod tests {
             if let Some(token) = header_value {
                 headers.insert("x-raftvec-session", token.to_string().parse().unwrap());
             }
-            let session = apply_headers(&state, state.client.open_session("c"), &headers).unwrap();
+            let token = merge_request_tokens(&headers, state.client.open_session("c")).unwrap();
+            let session = apply_headers(&state, &token.session, &headers).unwrap();
             session.merge_token(&response_token);
             assert_eq!(
                 session.with_tenant("acme").list_read_tokens(),

@@ -1,4 +1,5 @@
-//! Counts the errors that HTTP clients receive, with the collection and tenant of each request.
+//! Counts the errors that HTTP clients receive, with the collection and tenant of each request. Also
+//! adds the session token to every response, which saves a layer.
 
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -10,6 +11,7 @@ use raftvec_api::{HTTP_REFUSALS, RefusalDetail};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::retry_pacer::RetryPacer;
+use crate::session_header::ResponseToken;
 
 /// An extension of a request, in which its route records what the request addresses.
 #[derive(Default)]
@@ -19,11 +21,16 @@ pub(crate) struct RequestTarget {
     tenant: Mutex<Option<String>>,
     /// Equal for a request and its retries.
     request_hash: OnceLock<u64>,
+    response_token: OnceLock<ResponseToken>,
 }
 
 impl RequestTarget {
     pub fn set_collection(&self, collection: &str) {
         self.collection.get_or_init(|| collection.to_owned());
+    }
+
+    pub fn set_response_token(&self, token: ResponseToken) {
+        self.response_token.get_or_init(|| token);
     }
 
     pub fn set_request(&self, path: &str, body: &[Bytes]) {
@@ -59,6 +66,9 @@ impl RefusalRecorder {
         request.extensions_mut().insert(target.clone());
         let is_get_request = request.method() == Method::GET;
         let mut response = handle(request).await;
+        if let Some(token) = target.response_token.get() {
+            token.add_header(&mut response);
+        }
         // Clients use GET to test for a collection, and the dashboard to find out whether it needs a key.
         let is_probe = is_get_request
             && [StatusCode::NOT_FOUND, StatusCode::UNAUTHORIZED].contains(&response.status());

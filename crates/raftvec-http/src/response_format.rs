@@ -122,7 +122,7 @@ impl ResponseFormat {
         is_read: bool,
         write: impl FnOnce(&mut ResponseWriter) -> io::Result<()>,
     ) -> Response {
-        let mut body = ResponseWriter::default();
+        let mut body = ResponseWriter::new();
         let result = match self.grpc_route {
             Some(_) => body.write_grpc_frame(write),
             None => write(&mut body),

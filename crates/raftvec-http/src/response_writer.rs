@@ -13,6 +13,8 @@ use http_body_util::StreamBody;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use raftvec_resources::{Reservation, attach_guard, get_memory_budget};
 
+/// Ten hits without payloads fit.
+const INITIAL_CAPACITY_BYTES: usize = 1 << 10;
 /// The result of every write fits.
 const FIRST_CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -27,6 +29,13 @@ pub struct ResponseWriter {
 }
 
 impl ResponseWriter {
+    pub fn new() -> Self {
+        Self {
+            chunk: Vec::with_capacity(INITIAL_CAPACITY_BYTES),
+            ..Self::default()
+        }
+    }
+
     /// Charges even a small body, which only a request without effects may do.
     pub fn reserve_chunk(&mut self) -> io::Result<()> {
         if self.reservation.is_none() {

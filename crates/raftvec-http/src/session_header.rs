@@ -4,12 +4,9 @@
 //! in a later response, such as a moved tenant's dependency, would replace the session's own.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
 
-use axum::extract::Request;
-use axum::http::{Extensions, HeaderMap};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, HeaderValue};
+use axum::response::Response;
 use raftvec_api::{Result, SessionToken};
 use raftvec_client::Session;
 
@@ -18,46 +15,42 @@ pub(crate) const SESSION_HEADER: &str = "x-raftvec-session";
 const MAX_OTHER_TOKEN_COUNT: usize = 16;
 const MAX_OTHER_POSITION_COUNT: usize = 128;
 
-type SessionSlot = Arc<OnceLock<Session>>;
-
-/// Middleware that adds the token of the session that the route passed to [`register_session`].
-pub(crate) async fn attach_token(mut request: Request, next: Next) -> Response {
-    let slot = SessionSlot::default();
-    request.extensions_mut().insert(slot.clone());
-    // The route reports a malformed token.
-    let request_tokens = parse_request_tokens(request.headers()).unwrap_or_default();
-    let response = next.run(request).await;
-    let token = slot.get().and_then(Session::get_token);
-    let header = token.map(|token| {
-        [(
-            SESSION_HEADER,
-            format_header(&token, request_tokens.retained),
-        )]
-    });
-    (header, response).into_response()
+/// What the token of a response consists of.
+pub(crate) struct ResponseToken {
+    pub session: Session,
+    pub retained_tokens: Vec<SessionToken>,
 }
 
-pub(crate) fn register_session(extensions: &Extensions, session: &Session) {
-    let slot = extensions.get::<SessionSlot>();
-    slot.expect("attach_token wraps every route")
-        .get_or_init(|| session.clone());
+impl ResponseToken {
+    pub fn add_header(&self, response: &mut Response) {
+        if let Some(token) = self.session.get_token() {
+            let text = format_header(&token, &self.retained_tokens);
+            let value = HeaderValue::try_from(text).expect("a token is ASCII");
+            response.headers_mut().insert(SESSION_HEADER, value);
+        }
+    }
 }
 
-/// Returns `session` with the tokens in `headers`.
-pub(crate) fn merge_request_tokens(headers: &HeaderMap, mut session: Session) -> Result<Session> {
+/// Gives `session` the tokens in `headers`.
+pub(crate) fn merge_request_tokens(
+    headers: &HeaderMap,
+    mut session: Session,
+) -> Result<ResponseToken> {
     let RequestTokens { current, retained } = parse_request_tokens(headers)?;
     if has_overflowed(&retained) {
         session = session.with_linearizable_reads();
     } else if !retained.is_empty() {
-        session = session.with_retained_tokens(retained);
+        session = session.with_retained_tokens(retained.clone());
     }
     for token in &current {
         session.merge_token(token);
     }
-    Ok(session)
+    Ok(ResponseToken {
+        session,
+        retained_tokens: retained,
+    })
 }
 
-#[derive(Default)]
 struct RequestTokens {
     /// The token of each header value.
     current: Vec<SessionToken>,
@@ -98,11 +91,12 @@ fn has_overflowed(retained_tokens: &[SessionToken]) -> bool {
         .any(|token| token.positions.is_empty())
 }
 
-fn format_header(token: &SessionToken, mut other_tokens: Vec<SessionToken>) -> String {
-    let had_overflowed = has_overflowed(&other_tokens);
-    other_tokens.retain(|other| other.collection_uuid != token.collection_uuid);
+fn format_header(token: &SessionToken, retained_tokens: &[SessionToken]) -> String {
+    let other_tokens =
+        (retained_tokens.iter()).filter(|other| other.collection_uuid != token.collection_uuid);
+    let mut other_tokens = Vec::from_iter(other_tokens.cloned());
     let position_count: usize = other_tokens.iter().map(|other| other.positions.len()).sum();
-    if had_overflowed
+    if has_overflowed(retained_tokens)
         || other_tokens.len() > MAX_OTHER_TOKEN_COUNT
         || position_count > MAX_OTHER_POSITION_COUNT
     {

@@ -27,7 +27,6 @@ use crate::backup::service::build_backup_routes;
 use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::{add_authentication_layer, add_host_check_layer};
 use crate::ingress::credentials::{Credentials, TlsIdentity};
-use crate::ingress::draining::add_draining_layer;
 use crate::ingress::grpc_server::serve_grpc;
 use crate::ingress::http_ingress::HttpIngress;
 use crate::ingress::listeners::{DescriptorShare, Listeners, accept_connections, serve_http};
@@ -280,7 +279,6 @@ impl Node {
             http_routes = add_host_check_layer(http_routes, node.http_address);
         }
         let http_routes = http_routes.merge(self.build_public_routes());
-        let http_routes = add_draining_layer(http_routes, self.shutdown_request.clone());
         let grpc_routes = self
             .build_grpc_routes(credentials.api_keys.clone(), stop)
             .merge(
@@ -298,6 +296,7 @@ impl Node {
             listeners.http,
             http_routes,
             http_tls,
+            self.shutdown_request.clone(),
             stop.clone(),
         ));
         servers.spawn(serve_grpc(

@@ -15,25 +15,33 @@ mod writes;
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{delete, get, post, put};
-use axum::{Router, middleware};
 use raftvec_api::Error;
 use raftvec_client::Client;
 
 pub use self::grpc::add_grpc_status_layer;
 use crate::HttpError;
 use crate::context::{Context, RouterState};
-use crate::session_header::attach_token;
 
 /// Builds the HTTP API over `client`. `get_node_id` returns this node's id once it has joined a
-/// cluster, for `x-raftvec-routing: local`.
+/// cluster, for `x-raftvec-routing: local`. A [`crate::RefusalRecorder`] must run each request.
 pub fn build_router(
     client: Client,
     get_node_id: impl Fn() -> Option<u64> + Send + Sync + 'static,
 ) -> Router {
     Router::new()
         .route("/collections", get(collections::list_collections))
+        // Nesting rewrites the URI of each request, in two further layers.
+        .route(
+            "/collections/{collection}/points/query",
+            post(query::query_points),
+        )
+        .route(
+            "/collections/{collection}/points/search",
+            post(query::search_points),
+        )
         .nest("/collections/{collection}", build_qdrant_routes())
         .nest(
             "/raftvec/collections/{collection}",
@@ -41,7 +49,6 @@ pub fn build_router(
         )
         .nest("/raftvec/cluster", build_cluster_routes())
         .route("/raftvec/topology", get(cluster::get_topology))
-        .route_layer(middleware::from_fn(attach_token))
         .fallback(refuse_route)
         .method_not_allowed_fallback(async |method, uri| {
             (
@@ -65,8 +72,7 @@ pub fn build_grpc_router(
             post(grpc::serve_call),
         )
     });
-    (router.route_layer(middleware::from_fn(attach_token)))
-        .with_state(create_state(client, get_node_id))
+    router.with_state(create_state(client, get_node_id))
 }
 
 fn create_state(
@@ -134,10 +140,8 @@ fn build_qdrant_routes() -> Router<Arc<RouterState>> {
         .route("/facet", post(reads::count_values))
         .route("/points/scroll", post(reads::scroll_points))
         .route("/points/count", post(reads::count_points))
-        .route("/points/query", post(query::query_points))
         .route("/points/query/batch", post(query::query_batch))
         .route("/points/query/groups", post(query::query_groups))
-        .route("/points/search", post(query::search_points))
         .route("/points/search/batch", post(query::search_batch))
 }
 

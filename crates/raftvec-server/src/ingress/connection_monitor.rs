@@ -187,7 +187,13 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let mut client = TcpStream::connect(listener.local_addr()?).await?;
         let routes = Router::new().route("/", get(async move || vec![0_u8; body_bytes]));
-        tokio::spawn(serve_http(listener, routes, None, CancellationToken::new()));
+        tokio::spawn(serve_http(
+            listener,
+            routes,
+            None,
+            CancellationToken::new(),
+            CancellationToken::new(),
+        ));
         client
             .write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n")
             .await?;

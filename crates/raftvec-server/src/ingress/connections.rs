@@ -18,9 +18,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::ingress::admission::Protocol;
 use crate::ingress::connection_eviction::{MeasuredStream, record_allocation, run_until_evicted};
 use crate::ingress::connection_monitor::ConnectionMonitor;
+use crate::ingress::draining::add_draining;
 use crate::ingress::grpc_server::serve_http2;
 
 /// An upper bound on what the first poll of a small request allocates.
@@ -29,9 +29,19 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A lack of descriptors would otherwise repeat at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
+/// The protocol of a port.
+#[derive(Clone)]
+pub enum PortProtocol {
+    Grpc,
+    /// See [`add_draining`].
+    Http {
+        shutdown_request: CancellationToken,
+    },
+}
+
 /// Serves `routes` until `stop` is cancelled and the requests in progress have finished.
 pub async fn serve_connections(
-    protocol: Protocol,
+    protocol: PortProtocol,
     incoming: impl Stream<Item = io::Result<TcpStream>>,
     routes: Router,
     tls: Option<TlsAcceptor>,
@@ -50,6 +60,7 @@ pub async fn serve_connections(
             Ok(stream) => {
                 let is_excess = connection_count >= budget.get_guaranteed_connection_count();
                 let (routes, tls, stop) = (routes.clone(), tls.clone(), stop.child_token());
+                let protocol = protocol.clone();
                 let serve = run_until_evicted(stream, is_excess, move |stream, monitor| {
                     serve_connection(protocol, stream, monitor, routes, tls, stop)
                 });
@@ -71,7 +82,7 @@ pub async fn serve_connections(
 }
 
 async fn serve_connection(
-    protocol: Protocol,
+    protocol: PortProtocol,
     stream: MeasuredStream,
     monitor: Arc<ConnectionMonitor>,
     routes: Router,
@@ -91,20 +102,20 @@ async fn serve_connection(
 }
 
 async fn serve_protocol(
-    protocol: Protocol,
+    protocol: PortProtocol,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     monitor: Arc<ConnectionMonitor>,
     routes: Router,
     stop: &CancellationToken,
 ) -> io::Result<()> {
-    if let Protocol::Grpc = protocol {
+    let PortProtocol::Http { shutdown_request } = protocol else {
         return serve_http2(stream, monitor, routes, stop).await;
-    }
+    };
     let closed = CancellationToken::new();
     let _close_guard = closed.drop_guard_ref();
     let builder = Builder::new(ConnectionExecutor(closed.clone()));
-    let connection =
-        pin!(builder.serve_connection(TokioIo::new(stream), monitor.create_service(routes)));
+    let service = add_draining(monitor.create_service(routes), shutdown_request);
+    let connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let serve = monitor.supervise_connection(connection, stop, |connection| {
         connection.graceful_shutdown()
     });

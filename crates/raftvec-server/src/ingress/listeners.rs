@@ -15,8 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::transport::server::TcpIncoming;
 
 use crate::NodeConfig;
-use crate::ingress::admission::Protocol;
-use crate::ingress::connections::serve_connections;
+use crate::ingress::connections::{PortProtocol, serve_connections};
 use crate::ingress::credentials::Credentials;
 
 /// When a cluster starts, all its nodes connect to the catalog's nodes at once.
@@ -113,9 +112,17 @@ pub async fn serve_http(
     listener: TcpListener,
     routes: Router,
     tls: Option<RustlsConfig>,
+    shutdown_request: CancellationToken,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
     let incoming = accept_connections(listener, DescriptorShare::Client);
     let tls = tls.map(|config| config.get_inner().into());
-    serve_connections(Protocol::Http, incoming, routes, tls, stop).await
+    serve_connections(
+        PortProtocol::Http { shutdown_request },
+        incoming,
+        routes,
+        tls,
+        stop,
+    )
+    .await
 }

@@ -27,7 +27,6 @@ use crate::config::parse_address;
 use crate::get_core_count;
 use crate::ingress::authentication::is_loopback_host;
 use crate::ingress::credentials::{CA_CERTIFICATE_FILE, TlsIdentity, read_credential_file};
-use crate::ingress::draining::add_draining_layer;
 use crate::ingress::grpc_server::serve_grpc;
 use crate::ingress::http_ingress::HttpIngress;
 use crate::ingress::listeners::{
@@ -122,7 +121,6 @@ pub async fn run_proxy(
     let (shutdown_request, stop) = (CancellationToken::new(), CancellationToken::new());
     let (routes, grpc_routes) =
         build_routes(&config, connector, is_public, shutdown_request.clone());
-    let routes = add_draining_layer(routes, shutdown_request.clone());
     tracing::info!(http = config.http_addr, seeds = ?config.seeds, "proxy is listening");
 
     let shut_down = async {
@@ -143,7 +141,13 @@ pub async fn run_proxy(
         )
     }));
     let servers = try_join(
-        serve_http(listener, routes, tls, stop.clone()),
+        serve_http(
+            listener,
+            routes,
+            tls,
+            shutdown_request.clone(),
+            stop.clone(),
+        ),
         grpc_server.map(Option::transpose),
     );
     tokio::select! {

@@ -36,10 +36,9 @@ use self::read_throttle::{ReadPause, compute_read_limit};
 pub use self::request_prefetch::WindowRefusal;
 use self::request_prefetch::prefetch_body;
 use self::unsent_errors::UnsentErrors;
-use crate::ingress::admission::Protocol;
 use crate::ingress::connection_eviction::get_read_limit;
 use crate::ingress::connection_monitor::ConnectionMonitor;
-use crate::ingress::connections::serve_connections;
+use crate::ingress::connections::{PortProtocol, serve_connections};
 
 const DATA_STREAM_PATH: &str = "/raftvec.v1.DataStream/Exchange";
 /// The windows and the frame size apply to requests. The client sets those for responses.
@@ -61,7 +60,7 @@ pub async fn serve_grpc(
     tls: Option<TlsAcceptor>,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
-    serve_connections(Protocol::Grpc, incoming, routes, tls, stop).await
+    serve_connections(PortProtocol::Grpc, incoming, routes, tls, stop).await
 }
 
 pub async fn serve_http2(
