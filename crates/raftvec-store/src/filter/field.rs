@@ -21,8 +21,8 @@ pub(super) struct Field {
     pub indexes: ArcSwap<BlockIndexes>,
     /// What the last save wrote or reused, or what a load read.
     pub saved_indexes: Mutex<BTreeMap<BlockId, SavedIndex>>,
-    /// Refreshes of the registry since a read used the field.
-    pub idle_refresh_count: AtomicU32,
+    /// The time since a read used the field, as of the last refresh of the registry.
+    pub idle_seconds: AtomicU32,
     /// The unindexed rows that the latest read met.
     pub unindexed_count: AtomicUsize,
     /// By priority, whether the field is in that maintenance queue.
@@ -46,7 +46,7 @@ impl Field {
             path,
             indexes: ArcSwap::default(),
             saved_indexes: Mutex::default(),
-            idle_refresh_count: AtomicU32::new(0),
+            idle_seconds: AtomicU32::new(0),
             unindexed_count: AtomicUsize::new(usize::MAX),
             is_scheduled: Default::default(),
             claimed_blocks: Mutex::default(),

@@ -57,7 +57,7 @@ impl IndexedFilter {
                             is_declared_path(view, path)
                                 .then(|| registry.find_or_add_field(space, path, usize::MAX))?
                         })?;
-                    field.idle_refresh_count.store(0, Relaxed);
+                    field.idle_seconds.store(0, Relaxed);
                     let indexes = field.indexes.load_full();
                     fields.push((field, indexes));
                     Some(fields.len() - 1)

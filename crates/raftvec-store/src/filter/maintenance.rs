@@ -17,14 +17,17 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const REFRESH_INTERVAL_PER_TENANT: Duration = Duration::from_micros(200);
 /// A refresh and the check of a field take about 10 µs. Reads request their updates meanwhile.
 const REFRESH_INTERVAL_PER_FIELD: Duration = Duration::from_millis(20);
-/// An undeclared field is dropped after this many refreshes without a read: an hour or more.
-const MAX_IDLE_REFRESH_COUNT: u32 = 3_600;
+/// Bounds how long the indexes of a deleted tenant or generation keep their memory.
+const MAX_FIELD_INTERVAL: Duration = Duration::from_secs(30);
+/// An undeclared field is dropped after this long without a read.
+const MAX_IDLE_SECONDS: u32 = 3_600;
 /// A smaller tenant's slots are indexed only once a query needs them.
 const MIN_EAGER_ITEM_COUNT: u64 = 256;
 
 /// The last pass over all fields.
 pub(super) struct Refresh {
-    next_time: Instant,
+    time: Instant,
+    interval: Duration,
     swept_index: u64,
     applied_index: u64,
     indexed_keys: IndexedKeys,
@@ -38,9 +41,9 @@ impl PayloadIndexes {
             return;
         };
         if last_refresh.as_ref().is_some_and(|refresh| {
-            Instant::now() < refresh.next_time
+            refresh.time.elapsed() < refresh.interval
                 && refresh.swept_index == view.purge.swept_index
-                && Arc::ptr_eq(&refresh.indexed_keys, &view.indexed_keys)
+                && refresh.indexed_keys == view.indexed_keys
         }) {
             return;
         }
@@ -48,18 +51,23 @@ impl PayloadIndexes {
         let previous_keys = previous
             .as_ref()
             .map(|refresh| parse_keys(&refresh.indexed_keys, refresh.format_version));
-        self.update_fields(view, &previous_keys.unwrap_or_default());
+        let elapsed_seconds =
+            (previous.as_ref()).map_or(0, |refresh| refresh.time.elapsed().as_secs());
+        let elapsed_seconds = elapsed_seconds.clamp(1, MAX_IDLE_SECONDS.into()) as u32;
+        self.update_fields(view, &previous_keys.unwrap_or_default(), elapsed_seconds);
         let has_changed =
             previous.is_none_or(|refresh| refresh.applied_index != view.applied_index);
-        let mut interval = REFRESH_INTERVAL_PER_TENANT * view.tenants.len() as u32;
+        let mut field_interval = Duration::ZERO;
         for field in self.fields.read().values().flatten() {
-            interval += REFRESH_INTERVAL_PER_FIELD;
+            field_interval += REFRESH_INTERVAL_PER_FIELD;
             if has_changed {
                 self.schedule_field(field, Priority::Background);
             }
         }
         *last_refresh = Some(Refresh {
-            next_time: Instant::now() + interval.max(MIN_REFRESH_INTERVAL),
+            time: Instant::now(),
+            interval: (field_interval.clamp(MIN_REFRESH_INTERVAL, MAX_FIELD_INTERVAL))
+                .max(REFRESH_INTERVAL_PER_TENANT * view.tenants.len() as u32),
             swept_index: view.purge.swept_index,
             applied_index: view.applied_index,
             indexed_keys: view.indexed_keys.clone(),
@@ -88,7 +96,7 @@ impl PayloadIndexes {
         false
     }
 
-    fn update_fields(&self, view: &View, previous_keys: &[DeclaredKey]) {
+    fn update_fields(&self, view: &View, previous_keys: &[DeclaredKey], elapsed_seconds: u32) {
         let (keys, spaces) = (
             parse_keys(&view.indexed_keys, view.format_version),
             list_spaces(view),
@@ -98,11 +106,10 @@ impl PayloadIndexes {
                 Vec::from_iter(keys.iter().filter_map(|key| key.find_used_path(fields)));
             fields.retain(|field| {
                 let is_in = |keys: &[DeclaredKey]| keys.iter().any(|key| key.has_path(&field.path));
-                let idle_count = field.idle_refresh_count.load(Relaxed);
-                (field.idle_refresh_count).store(idle_count.saturating_add(1), Relaxed);
+                let idle_seconds = field.idle_seconds.load(Relaxed);
+                (field.idle_seconds).store(idle_seconds.saturating_add(elapsed_seconds), Relaxed);
                 declared_paths.contains(&&field.path)
-                    || (is_in(&keys) || !is_in(previous_keys))
-                        && idle_count < MAX_IDLE_REFRESH_COUNT
+                    || (is_in(&keys) || !is_in(previous_keys)) && idle_seconds < MAX_IDLE_SECONDS
             });
             spaces.contains_key(space) && !fields.is_empty()
         });
@@ -132,7 +139,7 @@ impl DeclaredKey {
     /// Returns the path of the key's most recently used field among `fields`.
     fn find_used_path(&self, fields: &[Arc<Field>]) -> Option<&PayloadPath> {
         let field = (fields.iter().filter(|field| self.has_path(&field.path)))
-            .min_by_key(|field| field.idle_refresh_count.load(Relaxed))?;
+            .min_by_key(|field| field.idle_seconds.load(Relaxed))?;
         self.0.iter().find(|path| **path == field.path)
     }
 }
