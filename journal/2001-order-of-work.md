@@ -64,6 +64,20 @@ The two kept changes together lowered the p99 from 52 to 35 when a node became f
 Choosing by latency alone, without the requests in flight, gave 164 ms at 85% instead of 17. A failover that is free after a refusal prevented no failure, because the budget was never empty, and raised the attempts
 under overload from 1.06 to 1.09.
 
+## A flood moved the other tenants away
+
+At 80% load, a flood of as many queries as the capacity gave the others a p99 of 65 to 84 ms, more than one three times as large (40 to 44). It did not delay them on its own nodes. Those nodes
+reported the flood's waits as their delay, so all routers left them and overloaded the remaining ones. One run each:
+
+| The reported delay leaves out | p99 |
+|---|---|
+| The jobs of flows with a limit | 70 to 113, in three runs. The damage is done before the limit starts. |
+| The flood's jobs, known by the model | 30 |
+| **The jobs of a tenant whose clock is 25 ms ahead, unless it is among the busiest** | 31 to 43, in five runs |
+
+The exception keeps the report true on a node that has one tenant. Serving recent jobs before late excess (72), the share of 75% during the flood (80), and a usual use that counts only
+jobs within the share (100) gained nothing by themselves. Together with the last row they gave 22 in one run, but the third could leave a tenant with a low weight forever.
+
 ## What stands in the way
 
 - At 96% the p99 is about 50 ms whatever the policy. The batch and the reply take 11 ms of it, and shorter batches cost more CPU than they save.

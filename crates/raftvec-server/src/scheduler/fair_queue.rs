@@ -31,6 +31,8 @@ const TIMELY_SHARE: f64 = 0.75;
 const OVERLOADED_TIMELY_SHARE: f64 = 0.3;
 /// The virtual time that a tenant can save, for each job that can run at a time.
 const MAX_SAVED_TIME: Duration = Duration::from_millis(25);
+/// The waits of the tenants with a lower factor on their charges are never excess, since they are most of the load.
+const MIN_EXCESS_COST_FACTOR: f64 = 2.0;
 const CONTROLLER_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A job that has left the queue.
@@ -220,8 +222,10 @@ impl FairQueue {
             self.virtual_time = self.update_start_time(job.flow, self.virtual_time);
             return Some(Dequeued::Ready(job));
         };
+        let is_excess = self.is_excess(&self.jobs[&flow][0]);
         let jobs = self.jobs.get_mut(&flow)?;
         let mut job = jobs.pop_front()?;
+        job.is_excess = is_excess;
         self.job_count -= 1;
         let controller = self.controllers.get(&flow);
         job.admission_limit = controller.map_or(0, AdmissionController::get_limit);
@@ -238,6 +242,15 @@ impl FairQueue {
         } else {
             Dequeued::Ready(job)
         })
+    }
+
+    /// Returns whether `job` has waited behind later ones because its tenant far exceeds its usual use.
+    fn is_excess(&self, job: &Job) -> bool {
+        let slot = get_slot(job.flow);
+        self.keeps_arrival_order()
+            && job.flow.tenant != SHARED_TENANT
+            && self.start_times[slot] > job.virtual_arrival_time + MAX_SAVED_TIME.as_nanos() as u64
+            && self.weights.compute_cost_factor(slot) >= MIN_EXCESS_COST_FACTOR
     }
 
     /// Records that a job of `flow` ran for `duration` after `wait`.

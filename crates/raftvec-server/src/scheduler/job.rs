@@ -143,6 +143,9 @@ pub struct Job {
     pub(super) virtual_arrival_time: u64,
     /// Whether its request has had a turn in the inline lane, and has then waited for the log.
     pub(super) is_resumed: bool,
+    /// Its wait says nothing about that of other tenants. Reported, it would move their reads to other
+    /// nodes, and slow their writes.
+    pub(super) is_excess: bool,
     admission_rank: u32,
     /// That of its flow when it leaves the queue, or 0 if the flow is not overloaded.
     pub(super) admission_limit: u32,
@@ -157,6 +160,7 @@ impl Job {
             arrival_time: Instant::now(),
             virtual_arrival_time: 0,
             is_resumed: false,
+            is_excess: false,
             admission_rank: 0,
             admission_limit: 0,
             handler: Box::new(handler),
@@ -184,7 +188,7 @@ impl Job {
     }
 
     pub(super) fn run(self, start_time: Instant) {
-        if self.flow.has_latency_target() {
+        if self.flow.has_latency_target() && !self.is_excess {
             raftvec_priority::record_query_wait(start_time, start_time - self.arrival_time);
         }
         CURRENT_LANE.set(Some(self.flow.work.get_lane()));

@@ -207,13 +207,15 @@ async fn busy_nodes_answer_in_time_while_one_after_another_pauses() {
 
 #[tokio::test(start_paused = true)]
 async fn flood_of_a_small_tenant_gets_spare_time_and_makes_no_other_tenant_late() {
-    let phase = Phase {
-        duration_s: 2,
-        load: 0.7,
-        flood_load: 3.0,
-        ..Phase::default()
-    };
-    let outcome = Simulation::start().await.run_phase(phase).await;
-    assert_timely(&outcome);
-    assert!(outcome.timely_load > 0.73, "{outcome:?}");
+    for flood_load in [1.0, 3.0] {
+        let phase = Phase {
+            duration_s: 3,
+            load: 0.78,
+            flood_load,
+            ..Phase::default()
+        };
+        let outcome = Simulation::start().await.run_phase(phase).await;
+        assert_timely(&outcome);
+        assert!(outcome.timely_load > 0.79, "{outcome:?}");
+    }
 }

@@ -105,12 +105,13 @@ impl SimulatedNode {
     fn run_job(&mut self, job: Job) {
         let now = Instant::now().into_std();
         let (flow, wait, admission_limit) = (job.flow, now - job.arrival_time, job.admission_limit);
+        let reported_wait = if job.is_excess { self.delay.0 } else { wait };
         let Call { cost, sender } = self.extract_call(job);
         let duration = self.spend_time(cost * u32::from(!sender.is_closed()));
         self.queue.charge_flow(flow, duration.min(MAX_CHARGE), wait);
         let interval = (Instant::now() - self.delay.1).max(duration / CORE_COUNT as u32);
         let weight = interval.div_duration_f64(interval + 10 * TICK);
-        let mean_wait = self.delay.0.mul_f64(1.0 - weight) + wait.mul_f64(weight);
+        let mean_wait = self.delay.0.mul_f64(1.0 - weight) + reported_wait.mul_f64(weight);
         self.delay = (mean_wait, Instant::now());
         _ = sender.send(Ok(ReadResponse {
             admission_limit,
