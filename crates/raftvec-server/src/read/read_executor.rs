@@ -22,6 +22,8 @@ use crate::scheduler::{Flow, Scheduler, TenantKey, Work, get_admission_limit};
 
 /// A query of a class with at most this mean cost runs on the runtime's threads.
 const MAX_CHEAP_COST: Duration = Duration::from_millis(1);
+/// Up to this mean cost, queries take turns on one blocking thread for each core.
+const MAX_MEDIUM_COST: Duration = Duration::from_millis(20);
 /// A hedge duplicates a read that another replica may be evaluating, so it gets only this long.
 const MAX_HEDGE_COST: Duration = Duration::from_millis(10);
 /// Even the estimate of a larger filter's cost is too slow for the runtime's threads.
@@ -72,6 +74,7 @@ impl ReadExecutor {
         }
         let work = match cost {
             Some(cost) if work == Work::SlowRead && cost <= MAX_CHEAP_COST => Work::CheapRead,
+            Some(cost) if work == Work::SlowRead && cost <= MAX_MEDIUM_COST => Work::MediumRead,
             _ => work,
         };
         // Delayed reads share one flow, in which a scan would block those of other tenants.

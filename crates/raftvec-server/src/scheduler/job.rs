@@ -22,6 +22,8 @@ pub enum Work {
     CheapRead,
     /// The start of a write on a stream.
     SmallWrite,
+    /// A query that has been measured as too slow for the runtime's threads, but that others can wait for.
+    MediumRead,
     /// Another read whose cost does not grow with its tenant.
     SlowRead,
     /// A read that may visit every item of its tenant.
@@ -48,7 +50,11 @@ impl Work {
     pub(super) fn get_lane(self) -> Lane {
         match self {
             Self::CheapRead | Self::SmallWrite => Lane::Inline,
-            Self::SlowRead | Self::Scan | Self::LargeRequest | Self::Continuation => Lane::Compute,
+            Self::MediumRead
+            | Self::SlowRead
+            | Self::Scan
+            | Self::LargeRequest
+            | Self::Continuation => Lane::Compute,
             Self::WaitingRead => Lane::Waiting,
         }
     }
@@ -111,7 +117,7 @@ impl Flow {
     pub(super) fn has_latency_target(self) -> bool {
         matches!(
             self.work,
-            Work::CheapRead | Work::SlowRead | Work::WaitingRead
+            Work::CheapRead | Work::MediumRead | Work::SlowRead | Work::WaitingRead
         ) && !self.is_delayed
     }
 }

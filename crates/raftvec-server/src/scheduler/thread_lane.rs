@@ -12,12 +12,15 @@ use raftvec_priority::{QueryPermit, get_thread_cpu_time};
 use tokio::runtime::Handle;
 
 use super::fair_queue::{Dequeued, FairQueue};
-use super::job::{Flow, Job};
+use super::job::{Flow, Job, Work};
 
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A job cannot be interrupted, so a flow without a running job gets a thread beyond the shared
 /// ones. Its job then shares a core instead of waiting for the end of another tenant's scan.
+///
+/// No more jobs of [`Work::MediumRead`] than shared threads run at a time. A thread for each busy tenant
+/// would take the cores from the runtime, and so from replication (journal 2002).
 pub struct ThreadLane {
     shared_thread_count: usize,
     max_thread_count: usize,
@@ -154,9 +157,12 @@ impl ThreadLane {
                 *thread_count += 1;
             }
             let has_shared_thread = running_flows.len() < self.shared_thread_count;
+            let is_medium = |flow: &Flow| flow.work == Work::MediumRead;
+            let medium_count = running_flows.iter().filter(|flow| is_medium(flow)).count();
             // On many threads, delayed reads would take most of the cores and of the disk.
             let is_eligible = |flow: Flow| {
-                (has_shared_thread && !flow.is_delayed()) || !running_flows.contains(&flow)
+                (!is_medium(&flow) || medium_count < self.shared_thread_count)
+                    && ((has_shared_thread && !flow.is_delayed()) || !running_flows.contains(&flow))
             };
             match queue.pop_job(Instant::now(), is_eligible)? {
                 Dequeued::Ready(job) => {
@@ -177,8 +183,27 @@ mod tests {
     use std::collections::HashSet;
     use std::sync::{Barrier, mpsc};
 
-    use super::super::Work;
     use super::*;
+
+    #[tokio::test]
+    async fn medium_reads_of_many_tenants_run_only_on_the_shared_threads() {
+        let lane = ThreadLane::new(2, 8, |_| true);
+        let (end_lock, (sender, receiver)) = (Arc::new(Mutex::new(())), mpsc::channel());
+        let end_guard = end_lock.lock();
+        let works = [Work::MediumRead; 6].into_iter().chain([Work::SlowRead]);
+        for (tenant, work) in (0..).zip(works) {
+            let (end_lock, sender) = (end_lock.clone(), sender.clone());
+            lane.submit_job(Job::new(Flow::new(tenant, work), move |admission| {
+                drop(end_lock.lock());
+                sender.send(admission).unwrap();
+            }));
+        }
+        let running_flows = lane.state.lock().running_flows.clone();
+        let tenants = Vec::from_iter(running_flows.iter().map(|flow| flow.tenant));
+        drop((end_guard, sender));
+        assert_eq!(tenants, [0, 1, 6]);
+        assert_eq!(Vec::from_iter(receiver), vec![Ok(()); 7]);
+    }
 
     #[tokio::test]
     async fn jobs_share_the_threads_for_which_there_is_memory() {
