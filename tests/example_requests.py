@@ -5,6 +5,7 @@ from dataclasses import dataclass
 C = "/collections/{collection}"
 R = "/raftvec/collections/{collection}"
 TENANT = "acme"
+ALIAS = {"alias_name": "absent"}
 SCOPE = {"shard_key": TENANT}
 PARAMETERS = {"size": 2, "distance": "Dot"}
 FILTER = {
@@ -57,6 +58,9 @@ EXAMPLES = [
     Example(ADMIN, "PUT", C, {"vectors": PARAMETERS, "sharding_method": "custom"}),
     Example(ANY_KEY, "GET", "/collections"),
     Example(ANY_KEY, "GET", f"{C}/exists"),
+    Example(ADMIN, "POST", "/collections/aliases", {"actions": [{"delete_alias": ALIAS}]}),
+    Example(ANY_KEY, "GET", "/aliases"),
+    Example(ANY_KEY, "GET", f"{C}/aliases"),
     Example(ADMIN, "POST", f"{R}/rename-generation", {"name": "v1"}),
     Example(ADMIN, "PUT", f"{C}/index", {"field_name": "n", "field_schema": "integer"}),
     Example(TENANT_ADMIN, "PUT", f"{R}/tenants/{{name}}", {"expected_item_count": 9}, TENANT),
@@ -96,8 +100,8 @@ EXAMPLES = [
     Example(ADMIN, "DELETE", f"{C}/vectors/{{name}}", name="v3"),
     Example(ADMIN, "DELETE", f"{C}/index/{{name}}", name="n"),
     Example(WRITE, "POST", f"{C}/points/delete", SELECTION),
-    Example(WRITE, "POST", f"{C}/shards/delete", SCOPE),
     Example(WRITE, "DELETE", f"{R}/tenants/{{name}}", name=TENANT),
+    Example(WRITE, "POST", f"{C}/shards/delete", SCOPE),
     Example(ANY_KEY, "GET", "/raftvec/topology"),
     Example(MONITOR, "GET", "/metrics"),
     Example(MONITOR, "GET", "/raftvec/cluster"),

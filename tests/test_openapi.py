@@ -60,5 +60,8 @@ def test_every_route_is_documented(document, http, pytestconfig):
             # Such a GET is the documented `get_point`, whose id equals the last segment.
             if method.lower() == "get" and re.search(r"/points/\w+$", path):
                 assert 'collection "absent"' in response.json()["status"]["error"], path
+            # These are the documented operations of the collection named `aliases`.
+            elif path == "/collections/aliases" and method != "patch":
+                assert response.status_code != 405, method
             else:
                 assert response.status_code == 405, (method, path)

@@ -18,6 +18,8 @@ pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 pub const MAX_ID_BYTES: usize = 1_024;
 /// Size of the name of a collection, tenant or generation.
 pub const MAX_NAME_BYTES: usize = 255;
+/// Aliases in a cluster, and changes of them in one request.
+pub const MAX_ALIAS_COUNT: usize = 1_000;
 /// Shards in a collection.
 pub const MAX_SHARD_COUNT: usize = 1_024;
 /// `CollectionSpec.target_shard_item_count`, unless it is 0.

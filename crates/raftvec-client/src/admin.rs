@@ -188,6 +188,34 @@ impl Client {
         .await
     }
 
+    /// Returns the collection that the cached alias `name` has now, or `None` if no such alias is cached.
+    pub fn resolve_alias(
+        &self,
+        name: &str,
+        timeout: Duration,
+    ) -> Option<impl Future<Output = Result<String>>> {
+        self.topology.find_alias(name)?;
+        let resolution = tokio::time::timeout(timeout, self.topology.resolve_collection(name));
+        Some(async move {
+            let collection = resolution.await.map_err(|_| {
+                raftvec_api::Error::unavailable(format!(
+                    "the catalog has not confirmed alias {name:?} within {timeout:?}"
+                ))
+            })?;
+            Ok(collection?.spec.name.clone())
+        })
+    }
+
+    /// Creates, renames and deletes aliases. Any later request of any client sees all the changes.
+    pub async fn update_aliases(&self, request: raftvec_api::UpdateAliasesRequest) -> Result<()> {
+        let draw_id = || rand::random::<[u8; 16]>().to_vec().into();
+        let client = self.with_request_id(Some(self.request_id.clone().unwrap_or_else(draw_id)));
+        let response = client.change_cluster(request, |mut admin, request| async move {
+            admin.update_aliases(request).await
+        });
+        response.await.map(drop)
+    }
+
     /// Pauses or resumes balancing, or changes the number of a collection's replicas.
     pub async fn configure_placement(&self, request: ConfigurePlacementRequest) -> Result<()> {
         let response = self.change_cluster(request, |mut admin, request| async move {

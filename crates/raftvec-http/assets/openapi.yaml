@@ -25,6 +25,31 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Collections"}
         default: {$ref: "#/components/responses/Error"}
+  /aliases:
+    get:
+      operationId: list_aliases
+      summary: List all aliases
+      responses:
+        "200": {$ref: "#/components/responses/Aliases"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/aliases:
+    post:
+      operationId: update_aliases
+      summary: Create, rename and delete aliases atomically
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/UpdateAliases"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Boolean"}
+        default: {$ref: "#/components/responses/Error"}
+  /collections/{collection}/aliases:
+    parameters:
+      - $ref: "#/components/parameters/Collection"
+    get:
+      operationId: list_collection_aliases
+      summary: List the aliases of a collection
+      responses:
+        "200": {$ref: "#/components/responses/Aliases"}
+        default: {$ref: "#/components/responses/Error"}
   /collections/{collection}:
     parameters:
       - $ref: "#/components/parameters/Collection"
@@ -746,6 +771,17 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Envelope"}]
             properties: {result: {$ref: "#/components/schemas/PageResult"}}
+    Aliases:
+      description: Success
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Envelope"}]
+            properties:
+              result:
+                type: object
+                required: [aliases]
+                properties: {aliases: {type: array, items: {$ref: "#/components/schemas/Alias"}}}
     WriteBatch:
       description: Success
       headers:
@@ -1210,6 +1246,19 @@ components:
             key: {type: string}
             direction: {enum: [asc, desc]}
             start_from: {type: [number, string]}
+    Alias: {type: object, required: [alias_name, collection_name], properties: {alias_name: {type: string}, collection_name: {type: string}}}
+    UpdateAliases:
+      type: object
+      required: [actions]
+      properties:
+        actions:
+          type: array
+          items:
+            type: object
+            properties:
+              create_alias: {$ref: "#/components/schemas/Alias"}
+              rename_alias: {type: object, required: [old_alias_name, new_alias_name], properties: {old_alias_name: {type: string}, new_alias_name: {type: string}}}
+              delete_alias: {type: object, required: [alias_name], properties: {alias_name: {type: string}}}
     Recommendation:
       type: object
       required: [positive]

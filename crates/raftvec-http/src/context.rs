@@ -12,7 +12,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, Result, Target, WriteRequest, WriteResponse};
+use raftvec_api::{Error, ErrorCode, Result, Target, WriteRequest, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session, run_by_size};
 use raftvec_mutation::Mutation;
@@ -93,7 +93,7 @@ impl FromRequest<Arc<RouterState>> for Context {
             call: None,
             start_time,
         };
-        Ok(Self::new(state, parts, request)?)
+        Ok(Self::new(state, parts, request).await?)
     }
 }
 
@@ -116,7 +116,11 @@ pub(crate) async fn read_body(body: Body) -> Result<Bytes> {
 }
 
 impl Context {
-    pub fn new(state: &Arc<RouterState>, mut parts: Parts, request: ApiRequest) -> Result<Self> {
+    pub async fn new(
+        state: &Arc<RouterState>,
+        mut parts: Parts,
+        request: ApiRequest,
+    ) -> Result<Self> {
         let ApiRequest {
             path,
             parameters,
@@ -147,9 +151,19 @@ impl Context {
             (grpc_route, body.dense_vectors) = (Some(route), Some(dense_vectors));
         }
         target.set_request(parts.uri.path(), &identity);
+        // All reads and writes of one request go to one collection, even if its alias changes.
+        let timeout = compute_timeout(&parameters, body.get_byte_count());
+        let resolved_name = match state.client.resolve_alias(&path.collection, timeout) {
+            Some(resolution) => match Box::pin(resolution).await {
+                Err(error) if error.code() == ErrorCode::NotFound => None,
+                result => Some(result?),
+            },
+            None => None,
+        };
+        let collection = resolved_name.as_ref().unwrap_or(&path.collection);
         let session = match parameters.timeout {
-            Some(_) => state.client.open_session(&path.collection),
-            None => (state.client.with_extended_write_timeouts()).open_session(&path.collection),
+            Some(_) => state.client.open_session(collection),
+            None => (state.client.with_extended_write_timeouts()).open_session(collection),
         };
         let response_token = merge_request_tokens(&parts.headers, session)?;
         let session = apply_headers(state, &response_token.session, &parts.headers)?;
@@ -160,7 +174,13 @@ impl Context {
                 start_time,
             },
             is_get_request: parts.method == Method::GET,
-            session: apply_query_parameters(&session, &parameters, body.get_byte_count()),
+            session: match parameters.max_staleness_ms {
+                Some(staleness_ms) => {
+                    session.with_max_staleness(Duration::from_millis(staleness_ms))
+                }
+                None => session,
+            }
+            .with_timeout(timeout),
             models: ModelNames::parse(get_header(&parts.headers, MODEL_HEADER)?)?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
@@ -358,20 +378,12 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>>
     }
 }
 
-fn apply_query_parameters(
-    session: &Session,
-    parameters: &QueryParameters,
-    body_bytes: usize,
-) -> Session {
-    let session = session.with_timeout(match parameters.timeout {
+fn compute_timeout(parameters: &QueryParameters, body_bytes: usize) -> Duration {
+    match parameters.timeout {
         Some(seconds) => Duration::from_secs(seconds.get()),
         None => {
             DEFAULT_TIMEOUT + Duration::from_secs((body_bytes / BODY_BYTES_PER_EXTRA_SECOND) as u64)
         }
-    });
-    match parameters.max_staleness_ms {
-        Some(staleness_ms) => session.with_max_staleness(Duration::from_millis(staleness_ms)),
-        None => session,
     }
 }
 

@@ -72,6 +72,13 @@ pub fn translate_call(path: &str, message: &[u8]) -> Result<Option<Call>> {
             collection::convert_creation
         ),
         "Collections/Delete" => translate!(DeleteCollection, DeleteCollection, omit_body),
+        "Collections/UpdateAliases" => {
+            translate!(UpdateAliases, ChangeAliases, {timeout: timeout}, collection::convert_alias_changes)
+        }
+        "Collections/ListAliases" => translate!(ListAliases, ListAliasesRequest, {}, omit_body),
+        "Collections/ListCollectionAliases" => {
+            translate!(ListCollectionAliases, ListCollectionAliasesRequest, {collection: collection_name}, omit_body)
+        }
         "Collections/CreateShardKey" => translate!(
             CreateShardKey,
             CreateShardKeyRequest,

@@ -1,20 +1,21 @@
 //! The changes of collections, shard keys, payload indexes and named vectors.
 
+use qdrant_client::qdrant::alias_operations::Action;
 use qdrant_client::qdrant::create_vector_name_request::VectorConfig;
 use qdrant_client::qdrant::payload_index_params::IndexParams;
 use qdrant_client::qdrant::vectors_config::Config;
 use qdrant_client::qdrant::{
-    CreateCollection, CreateFieldIndexCollection, CreateShardKey, CreateShardKeyRequest,
-    CreateVectorNameRequest, Datatype, DeleteShardKeyRequest, DenseVectorCreationConfig, Distance,
-    FieldType, Memory, Modifier, ShardingMethod, SparseIndexConfig, SparseVectorParams,
-    VectorParams,
+    ChangeAliases, CreateAlias, CreateCollection, CreateFieldIndexCollection, CreateShardKey,
+    CreateShardKeyRequest, CreateVectorNameRequest, Datatype, DeleteAlias, DeleteShardKeyRequest,
+    DenseVectorCreationConfig, Distance, FieldType, Memory, Modifier, RenameAlias, ShardingMethod,
+    SparseIndexConfig, SparseVectorParams, VectorParams,
 };
 use raftvec_api::{Error, Result};
 use serde_json::{Map, Value};
 
 use crate::value::{
-    convert_optional, convert_shard_key, create_unsupported_error, object, parse_enum,
-    refuse_fields, require_field,
+    convert_list, convert_optional, convert_shard_key, create_unsupported_error, object,
+    parse_enum, refuse_fields, require_field,
 };
 
 /// Returns the name of the enum's value `number` in lower case, as the REST API spells it.
@@ -119,6 +120,36 @@ pub fn convert_creation(request: CreateCollection) -> Result<Value> {
         "sharding_method":
             convert_enum("sharding_method", sharding_method, ShardingMethod::as_str_name)?,
     })
+}
+
+pub fn convert_alias_changes(request: ChangeAliases) -> Result<Value> {
+    let ChangeAliases {
+        actions,
+        timeout: _,
+    } = request;
+    let actions = convert_list("actions", actions, |element| {
+        Ok(match require_field("action", element.action)? {
+            Action::CreateAlias(CreateAlias {
+                collection_name,
+                alias_name,
+            }) => object! {
+                "create_alias": object! {"collection_name": collection_name, "alias_name": alias_name},
+            },
+            Action::RenameAlias(RenameAlias {
+                old_alias_name,
+                new_alias_name,
+            }) => object! {
+                "rename_alias": object! {
+                    "old_alias_name": old_alias_name,
+                    "new_alias_name": new_alias_name,
+                },
+            },
+            Action::DeleteAlias(DeleteAlias { alias_name }) => {
+                object! {"delete_alias": object! {"alias_name": alias_name}}
+            }
+        })
+    });
+    Ok(object! {"actions": actions?})
 }
 
 pub fn convert_key_creation(request: CreateShardKeyRequest) -> Result<Value> {

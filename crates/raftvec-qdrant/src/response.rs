@@ -248,13 +248,21 @@ pub fn encode_result(route: Route, result: &Json, time: f64) -> Vec<u8> {
             });
             CollectionExistsResponse { result, time }.encode_to_vec()
         }
-        // The messages of these four have the same fields.
-        CreateCollection | DeleteCollection | CreateShardKey | DeleteShardKey => {
+        // The messages of these routes have the same fields.
+        CreateCollection | DeleteCollection | UpdateAliases | CreateShardKey | DeleteShardKey => {
             CollectionOperationResponse {
                 result: *result == true,
                 time,
             }
             .encode_to_vec()
+        }
+        ListAliases | ListCollectionAliases => {
+            let describe = |json: &Json| AliasDescription {
+                alias_name: get_text(&json["alias_name"]),
+                collection_name: get_text(&json["collection_name"]),
+            };
+            let aliases = iter_elements("aliases").map(describe).collect();
+            ListAliasesResponse { aliases, time }.encode_to_vec()
         }
         ListShardKeys => {
             let describe = |json: &Json| ShardKeyDescription {

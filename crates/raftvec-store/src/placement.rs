@@ -105,7 +105,9 @@ impl View {
             )));
         }
         self.check_route(target, scope, Access::Read)?;
-        if self.has_explicit_tenants && matches!(scope, Scope::Items | Scope::Generations) {
+        if matches!(scope, Scope::Items | Scope::Generations)
+            && (self.has_explicit_tenants || self.is_revival_prevented(tenant))
+        {
             self.check_tenant_exists(Some(target))?;
         }
         Ok(tenant)
@@ -127,6 +129,15 @@ impl View {
             None => Placement::default().check_route(routed_version, access),
         };
         verdict.unwrap_or_else(|| self.check_declared_version(&target.tenant, routed_version))
+    }
+
+    /// A move could leave a mark on a tenant with items when explicit tenants were turned off.
+    fn is_revival_prevented(&self, name: &str) -> bool {
+        self.format_version >= raftvec_api::CLUSTER_VERSION_4
+            && self.tenants.get(name).is_some_and(|tenant| {
+                tenant.extension.is_deleted
+                    && (tenant.item_count == 0 || tenant.extension.bulk_write.is_some())
+            })
     }
 
     /// Checks that the tenant of a correctly routed request, if it names one, exists.

@@ -59,7 +59,7 @@ pub(crate) struct Tenant {
 /// The state of a tenant that exists from cluster version 2.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct TenantExtension {
-    /// Set only while the collection has explicit tenants.
+    /// Set while the collection has explicit tenants, or by a deletion with `prevents_revival`.
     pub is_deleted: bool,
     pub bulk_write: Option<BulkWrite>,
 }

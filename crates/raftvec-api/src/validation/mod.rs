@@ -140,6 +140,22 @@ impl ReadRequest {
     }
 }
 
+impl crate::UpdateAliasesRequest {
+    /// Checks everything that does not depend on the cluster's state.
+    pub fn validate(&self) -> Result<()> {
+        use crate::alias_change::Kind;
+        check_range("number of changes", self.changes.len(), 1..=MAX_ALIAS_COUNT)?;
+        self.changes.iter().try_for_each(|change| {
+            check_name("alias", &change.alias, 1)?;
+            match &change.kind {
+                Some(Kind::Collection(name)) => check_name("collection", name, 1),
+                Some(Kind::NewName(name)) => check_name("new alias", name, 1),
+                None => Ok(()),
+            }
+        })
+    }
+}
+
 impl CollectionSpec {
     /// Checks everything that does not depend on the cluster's state.
     pub fn validate(&self) -> Result<()> {

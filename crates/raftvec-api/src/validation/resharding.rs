@@ -22,6 +22,7 @@ impl Operation {
         match self {
             Self::DeleteTenant(DeleteTenant {
                 remainder: Some(filter),
+                ..
             }) => filter.check_cluster_version(cluster_version),
             _ if self.is_replacement() => check_cluster_version(
                 "a delete and an upsert in one write",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use raftvec_api::{Collection, Error, GetTopologyRequest, Node, Result, Topology};
+use raftvec_api::{ALIAS_LEASE, Collection, Error, GetTopologyRequest, Node, Result, Topology};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,6 +25,8 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(3);
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Without a failure, a client learns of a new replica after this long.
 const MAX_TOPOLOGY_AGE: Duration = Duration::from_secs(5);
+/// Leaves the rest of [`ALIAS_LEASE`] for an election in the catalog.
+const ALIAS_RENEWAL_AGE: Duration = Duration::from_millis(500);
 /// Nodes besides the seeds to try for a request that any node can answer.
 const FALLBACK_NODE_COUNT: usize = 3;
 
@@ -47,6 +49,10 @@ pub(crate) struct TopologyCache {
     /// Locked for as long as a background refresh runs.
     refresh_lock: Arc<tokio::sync::Mutex<()>>,
     last_refresh_time: Timestamp,
+    /// The start of a fetch from the catalog, whose aliases the table has or supersedes.
+    alias_lease_start: Timestamp,
+    /// Locked for as long as a renewal of that lease runs.
+    renewal_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Describes a node of which only an address is known.
@@ -73,6 +79,8 @@ impl TopologyCache {
             install_lock: Mutex::new(()),
             refresh_lock: Arc::default(),
             last_refresh_time,
+            alias_lease_start: Timestamp::new(),
+            renewal_lock: Arc::default(),
         }
     }
 
@@ -93,14 +101,57 @@ impl TopologyCache {
             self.refresh_in_background(MAX_TOPOLOGY_AGE);
             return Ok(collection);
         }
-        Box::pin(self.fetch(false)).await?;
+        if self.find_alias(name).is_none() {
+            Box::pin(self.fetch(false)).await?;
+        }
         loop {
+            if self.find_alias(name).is_some() {
+                Box::pin(self.renew_alias_lease()).await?;
+                if let Some(collection) = self.find_alias(name) {
+                    return Ok(collection);
+                }
+            }
             if let Some(collection) = self.find_collection(name) {
                 return Ok(collection);
             }
-            if Box::pin(self.fetch_collection(name)).await?.is_none() {
+            if Box::pin(self.fetch_collection(name)).await?.is_none()
+                && self.find_alias(name).is_none()
+            {
                 return Err(Error::collection_not_found(name));
             }
+        }
+    }
+
+    /// Looks the collection of an alias up in the cache, whatever the age of the lease.
+    pub fn find_alias(&self, name: &str) -> Option<Arc<CollectionState>> {
+        let table = self.table.load();
+        table
+            .collections
+            .get(table.topology.aliases.get(name)?)
+            .cloned()
+    }
+
+    /// Returns once the cached aliases include every change that was acknowledged before the call. It
+    /// waits for the catalog only if the lease has ended. See journal/2043-aliases.md.
+    async fn renew_alias_lease(self: &Arc<Self>) -> Result<()> {
+        let renew_lease = async |cache: Arc<Self>, _guard| {
+            let start_time = Instant::now();
+            cache.fetch(true).await?;
+            cache.alias_lease_start.set(Some(start_time));
+            Ok(())
+        };
+        if self.alias_lease_start.is_within(ALIAS_LEASE) {
+            if !self.alias_lease_start.is_within(ALIAS_RENEWAL_AGE)
+                && let Ok(guard) = self.renewal_lock.clone().try_lock_owned()
+            {
+                tokio::spawn(renew_lease(self.clone(), guard));
+            }
+            return Ok(());
+        }
+        let guard = self.renewal_lock.clone().lock_owned().await;
+        match self.alias_lease_start.is_within(ALIAS_LEASE) {
+            true => Ok(()),
+            false => renew_lease(self.clone(), guard).await,
         }
     }
 

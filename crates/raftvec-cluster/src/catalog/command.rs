@@ -63,6 +63,7 @@ pub(crate) enum Command {
     /// Removes the retry records of this and earlier catalog versions.
     ExpireRetryRecords(u64),
     RecordIncarnation(super::IncarnationRecord),
+    UpdateAliases(Protobuf<raftvec_api::UpdateAliasesRequest>),
 }
 
 impl Command {
@@ -73,6 +74,7 @@ impl Command {
             Self::ConfigurePlacement(_) => CLUSTER_VERSION_2,
             Self::Keyed(_) | Self::ExpireRetryRecords(_) => CLUSTER_VERSION_3,
             Self::RecordIncarnation(_) => raftvec_api::CLUSTER_VERSION_4,
+            Self::UpdateAliases(_) => raftvec_api::CLUSTER_VERSION_4,
             Self::Import(_)
             | Self::RegisterNode { .. }
             | Self::SetDraining { .. }
@@ -145,6 +147,7 @@ impl CatalogState {
             Command::UpdateGroup { expected, updated } => self.update_group(&expected, updated)?,
             Command::RevokeDemotion { group_id, epoch } => self.revoke_demotion(group_id, epoch)?,
             Command::RecordIncarnation(record) => self.record_incarnation(record)?,
+            Command::UpdateAliases(request) => self.update_aliases(request.0)?,
             Command::ConfigurePlacement(request) => self.configure_placement(&request.0)?,
             Command::RaiseClusterVersion { version, node_ids } => {
                 if self.nodes.keys().eq(&node_ids) {
@@ -232,6 +235,11 @@ impl CatalogState {
         if self.collections.contains_key(&name) {
             return Ok(());
         }
+        if self.extension.aliases.contains_key(&name) {
+            return Err(Error::already_exists(format!(
+                "collection {name:?} is the name of an alias"
+            )));
+        }
         if self.tombstones.contains_key(&name) {
             return Err(Error::unavailable(format!(
                 "collection {name:?} is being deleted"
@@ -290,6 +298,7 @@ impl CatalogState {
                 version: self.version + 1,
                 shards: record.shards,
             };
+            (self.extension.aliases).retain(|_, collection| *collection != name);
             self.tombstones.insert(name, tombstone);
         }
     }

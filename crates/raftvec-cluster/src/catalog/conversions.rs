@@ -66,6 +66,7 @@ impl From<&CatalogState> for messages::State {
             min_read_replica_counts: counts.collect(),
             demotion_epochs: extension.demotion_epochs.clone(),
             new_shards: new_shards.collect(),
+            aliases: extension.aliases.clone(),
             requests: requests.collect(),
             deleted_shards: encode_values(&records.deleted_shards, |shards| {
                 let shards = shards.iter().map(|shard| messages::DeletedShard {
@@ -126,6 +127,7 @@ impl TryFrom<messages::State> for CatalogState {
                 min_read_replica_counts: counts.collect::<Result<_>>()?,
                 demotion_epochs: state.demotion_epochs,
                 new_shards: new_shards.collect::<Result<_>>()?,
+                aliases: state.aliases,
                 retry_records,
                 incarnations: decode_values(state.incarnations, |entry| Ok(entry.by_node))?,
             },

@@ -41,6 +41,8 @@ pub(super) struct State {
     pub requests: Vec<Request>,
     #[prost(btree_map = "string, message", tag = "15")]
     pub deleted_shards: BTreeMap<String, DeletedShards>,
+    #[prost(btree_map = "string, string", tag = "30")]
+    pub aliases: BTreeMap<String, String>,
     #[prost(btree_map = "uint64, message", tag = "16")]
     pub incarnations: BTreeMap<u64, Incarnations>,
 }

@@ -1,5 +1,6 @@
 //! The replicated record of nodes, collections and placement.
 
+mod aliases;
 mod command;
 mod conversions;
 mod demotions;

@@ -48,6 +48,8 @@ pub(crate) struct CatalogExtension {
     pub demotion_epochs: BTreeMap<GroupId, u64>,
     /// The groups that are being added to each collection, by its UUID.
     pub new_shards: BTreeMap<Uuid, Vec<Group>>,
+    /// The name of each alias's collection. Empty before cluster version 4.
+    pub aliases: BTreeMap<String, String>,
     /// Empty before cluster version 3.
     pub retry_records: super::RetryRecords,
     /// By shard and node, the last incarnation whose poll may have skipped a demoted voter. Empty
@@ -63,6 +65,7 @@ impl CatalogExtension {
             min_read_replica_counts: BTreeMap::new(),
             demotion_epochs: BTreeMap::new(),
             new_shards: Default::default(),
+            aliases: BTreeMap::new(),
             retry_records: Default::default(),
             incarnations: BTreeMap::new(),
         }
@@ -208,6 +211,7 @@ impl CatalogState {
                 .list_active_collections()
                 .map(CollectionRecord::to_routing_api)
                 .collect(),
+            aliases: self.extension.aliases.clone(),
             deleting_collections: self.tombstones.keys().cloned().collect(),
         }
     }

@@ -219,6 +219,20 @@ impl<S: ShardMachine> ClusterNode<S> {
         })
     }
 
+    /// Changes aliases, and returns once every router's lease of the earlier ones has ended.
+    pub async fn update_aliases(&self, request: raftvec_api::UpdateAliasesRequest) -> Result<()> {
+        request.validate()?;
+        let request_id = (self.request_id).unwrap_or_else(|| Uuid::new_v4().into_bytes());
+        let command = Command::UpdateAliases(Protobuf(request));
+        command.check_cluster_version(self.fetch_state().await?.extension.cluster_version)?;
+        let command = KeyedCommand::wrap_command(Some(request_id), None, command);
+        self.send_to_leader(LeaderRequest::Execute(command), CHANGE_RETRY_TIMEOUT)
+            .await?;
+        // The margin covers clocks that run at different rates.
+        tokio::time::sleep(raftvec_api::ALIAS_LEASE.mul_f32(1.05)).await;
+        Ok(())
+    }
+
     /// Changes settings of placement. The replicas follow them in the background.
     pub async fn configure_placement(&self, request: ConfigurePlacementRequest) -> Result<()> {
         let command = Command::ConfigurePlacement(Protobuf(request));

@@ -264,7 +264,14 @@ async fn look_up_with_fallback<T>(
 /// Asks the catalog, since a node's copy may be arbitrarily old.
 async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
     let client = context.get_client(Action::ReadTopology)?;
-    let Some(collection) = client.fetch_collection(&context.path.collection).await? else {
+    let name = &context.path.collection;
+    let mut collection = client.fetch_collection(name).await?;
+    if collection.is_none()
+        && let Some(name) = client.get_topology().await?.aliases.get(name)
+    {
+        collection = client.fetch_collection(name).await?;
+    }
+    let Some(collection) = collection else {
         context.invalidate_token();
         return Ok(None);
     };

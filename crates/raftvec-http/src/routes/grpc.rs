@@ -15,7 +15,8 @@ use raftvec_qdrant::{Route, translate_call};
 use tonic::Status;
 
 use super::{
-    collections, generations, payload_indexes, payloads, query, reads, tenants, write_batch, writes,
+    aliases, collections, generations, payload_indexes, payloads, query, reads, tenants,
+    write_batch, writes,
 };
 use crate::assets::describe_version;
 use crate::context::{
@@ -52,7 +53,7 @@ pub(super) async fn serve_call(
         call: Some((call.route, call.dense_vectors)),
         start_time,
     };
-    run_route(call.route, Context::new(&state, parts, request)?).await
+    run_route(call.route, Context::new(&state, parts, request).await?).await
 }
 
 /// Each future is boxed, so that a call does not move the state of the largest route.
@@ -65,6 +66,9 @@ async fn run_route(route: Route, context: Context) -> HttpResult {
         GetCollection => Box::pin(collections::get_collection(context)),
         CheckExistence => Box::pin(collections::check_existence(context)),
         DeleteCollection => Box::pin(collections::delete_collection(context)),
+        UpdateAliases => Box::pin(aliases::update_aliases(context)),
+        ListAliases => Box::pin(aliases::list_aliases(context)),
+        ListCollectionAliases => Box::pin(aliases::list_collection_aliases(context)),
         CreateShardKey => Box::pin(tenants::create_shard_key(context)),
         ListShardKeys => Box::pin(tenants::list_shard_keys(context)),
         DeleteShardKey => Box::pin(tenants::delete_shard_key(context)),

@@ -1,5 +1,6 @@
 //! The route table. assets/openapi.yaml describes each route.
 
+mod aliases;
 mod cluster;
 mod collections;
 mod generations;
@@ -16,7 +17,9 @@ mod writes;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::OriginalUri;
 use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use raftvec_api::Error;
 use raftvec_client::Client;
@@ -42,6 +45,7 @@ pub fn build_router(
             "/collections/{collection}/points/search",
             post(query::search_points),
         )
+        .route("/aliases", get(aliases::list_aliases))
         .nest("/collections/{collection}", build_qdrant_routes())
         .nest(
             "/raftvec/collections/{collection}",
@@ -50,12 +54,7 @@ pub fn build_router(
         .nest("/raftvec/cluster", build_cluster_routes())
         .route("/raftvec/topology", get(cluster::get_topology))
         .fallback(refuse_route)
-        .method_not_allowed_fallback(async |method, uri| {
-            (
-                StatusCode::METHOD_NOT_ALLOWED,
-                refuse_route(method, uri).await,
-            )
-        })
+        .method_not_allowed_fallback(refuse_method)
         .with_state(create_state(client, get_node_id))
 }
 
@@ -106,8 +105,11 @@ fn build_qdrant_routes() -> Router<Arc<RouterState>> {
             "/",
             get(collections::get_collection)
                 .put(collections::create_collection)
+                // A static path `/collections/aliases` would shadow the collection of that name.
+                .post(post_collection)
                 .delete(collections::delete_collection),
         )
+        .route("/aliases", get(aliases::list_collection_aliases))
         .route("/exists", get(collections::check_existence))
         .route("/index", put(payload_indexes::create_index))
         .route("/index/{name}", delete(payload_indexes::drop_index))
@@ -186,6 +188,21 @@ fn build_cluster_routes() -> Router<Arc<RouterState>> {
         .route("/placement", post(cluster::configure_placement))
         .route("/nodes/{name}", delete(cluster::remove_node))
         .route("/nodes/{name}/drain", post(cluster::drain_node))
+}
+
+async fn post_collection(OriginalUri(uri): OriginalUri, context: Context) -> Response {
+    match context.path.collection.as_str() {
+        "aliases" => aliases::update_aliases(context).await.into_response(),
+        _ => refuse_method(Method::POST, uri).await,
+    }
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> Response {
+    (
+        StatusCode::METHOD_NOT_ALLOWED,
+        refuse_route(method, uri).await,
+    )
+        .into_response()
 }
 
 async fn refuse_route(method: Method, uri: Uri) -> HttpError {

@@ -80,7 +80,10 @@ pub async fn delete_shard_key(context: Context) -> HttpResult {
     context
         .write(
             Some(body.shard_key),
-            Operation::DeleteTenant(DeleteTenant::default()),
+            Operation::DeleteTenant(DeleteTenant {
+                remainder: None,
+                prevents_revival: true,
+            }),
         )
         .await?;
     Ok(context.build_response(true))

@@ -196,6 +196,15 @@ impl Admin for AdminService {
         Ok(cluster.drain_node(request).await?.into())
     }
 
+    async fn update_aliases(
+        &self,
+        request: Request<api::UpdateAliasesRequest>,
+    ) -> GrpcResult<api::UpdateAliasesResponse> {
+        let (cluster, request) = self.authorize_change(request)?;
+        cluster.update_aliases(request).await?;
+        Ok(api::UpdateAliasesResponse {}.into())
+    }
+
     async fn configure_placement(
         &self,
         request: Request<api::ConfigurePlacementRequest>,

@@ -164,6 +164,8 @@ impl State {
             .insert(tenant_name.into(), Some(earlier_view));
         if action == Action::DeleteTenant {
             self.view.record_tenant_deletion(tenant_name);
+            // The steps do not have the request, and this entry has committed the deletion.
+            tenant.extension.is_deleted |= matches!(operation, Operation::DeleteTenant(deletion) if self.view.prevents_revival(deletion));
         }
         // Copies, because a slice would keep the whole log entry in memory.
         tenant.extension.bulk_write = Some(BulkWrite {
@@ -217,7 +219,7 @@ impl State {
     fn finish_bulk_write(&mut self, tenant_name: &str, write: &BulkWrite) {
         self.view.earlier_views.remove(tenant_name);
         if matches!(write.action, Action::DeleteTenant | Action::DeleteRemainder) {
-            self.view.mark_tenant_deleted(tenant_name);
+            self.view.mark_tenant_deleted(tenant_name, false);
         }
         if write.action == Action::DeleteRemainder {
             self.view.request_purge();

@@ -366,7 +366,8 @@ impl State {
                 self.write_items(name, |writer| Ok(writer.delete_tenant()))?
             }
         };
-        self.view.mark_tenant_deleted(name);
+        let prevents_revival = self.view.prevents_revival(deletion);
+        self.view.mark_tenant_deleted(name, prevents_revival);
         Ok(item_count)
     }
 

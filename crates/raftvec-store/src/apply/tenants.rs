@@ -2,8 +2,8 @@
 
 use raftvec_api::sharding::get_initial_layout;
 use raftvec_api::{
-    CLUSTER_VERSION_3, CLUSTER_VERSION_4, DeclareTenant, Error, MergeDeletedTenant, MoveTenant,
-    Result, TenantLayout, TenantMove, TenantMoveState, TenantPolicy,
+    CLUSTER_VERSION_3, CLUSTER_VERSION_4, DeclareTenant, DeleteTenant, Error, MergeDeletedTenant,
+    MoveTenant, Result, TenantLayout, TenantMove, TenantMoveState, TenantPolicy,
 };
 
 use crate::tenant::{Declaration, Tenant};
@@ -16,13 +16,18 @@ impl View {
         self.tenants.insert(name, tenant);
     }
 
-    /// Without explicit tenants, an upsert would have to clear the mark on all the tenant's shards.
+    /// Returns whether `deletion` marks its tenant, even without explicit tenants.
+    pub(super) fn prevents_revival(&self, deletion: &DeleteTenant) -> bool {
+        deletion.prevents_revival && self.format_version >= CLUSTER_VERSION_4
+    }
+
+    /// Only a creation clears the mark, since an upsert need not reach all the tenant's shards.
     ///
     /// Items that the remainder of a deletion has left were written after the tenant was created again.
-    pub(super) fn mark_tenant_deleted(&mut self, name: &str) {
+    pub(super) fn mark_tenant_deleted(&mut self, name: &str, prevents_revival: bool) {
         let has_later_items =
             self.format_version >= CLUSTER_VERSION_3 && self.get_tenant(name).item_count > 0;
-        if self.has_explicit_tenants && !has_later_items {
+        if (self.has_explicit_tenants || prevents_revival) && !has_later_items {
             let mut tenant = self.get_tenant(name).into_owned();
             tenant.extension.is_deleted = true;
             self.tenants.insert(name, tenant);

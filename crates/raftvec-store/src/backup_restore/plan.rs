@@ -151,17 +151,17 @@ fn undo_tenant_restrictions(
     shards: &[ShardMetadata],
     repairs: &mut [ShardRepair],
 ) {
-    if !shards.iter().all(|shard| shard.has_explicit_tenants) {
-        for (shard, repair) in shards.iter().zip(repairs) {
-            repair.allows_implicit_tenants = shard.has_explicit_tenants;
-        }
-        return;
+    let is_explicit = shards.iter().all(|shard| shard.has_explicit_tenants);
+    for (shard, repair) in shards.iter().zip(&mut *repairs) {
+        repair.allows_implicit_tenants = shard.has_explicit_tenants && !is_explicit;
     }
     for (tenant, shard_indexes) in list_spanning_tenants(spec, shards) {
         let is_deleted = |&index: &usize| {
             let record = shards[index].tenants.get(tenant);
+            // The end of the policy clears a shard's marks.
+            let record = record.filter(|_| shards[index].has_explicit_tenants == is_explicit);
             record.is_some_and(|record| {
-                let bulk_write = record.extension.bulk_write.as_ref();
+                let bulk_write = record.extension.bulk_write.as_ref().filter(|_| is_explicit);
                 record.extension.is_deleted || bulk_write.is_some_and(BulkWrite::deletes_tenant)
             })
         };

@@ -240,7 +240,10 @@ fn remainder_of_a_deletion_spares_the_deleted_slices() {
         let remainder = Some(!Filter::in_id_slices(slices.clone()));
         shard
             .select_tenant(TENANT)
-            .write(Write::DeleteTenant(DeleteTenant { remainder }));
+            .write(Write::DeleteTenant(DeleteTenant {
+                remainder,
+                prevents_revival: false,
+            }));
         if expected_ids.is_empty() {
             shard.write(Write::CreateTenant(CreateTenant {}));
         }
@@ -257,7 +260,10 @@ fn remainder_that_leaves_no_item_deletes_an_explicit_tenant() {
     let remainder = Some(Filter::and([]));
     shard
         .select_tenant(TENANT)
-        .write(Write::DeleteTenant(DeleteTenant { remainder }));
+        .write(Write::DeleteTenant(DeleteTenant {
+            remainder,
+            prevents_revival: false,
+        }));
     assert_eq!(
         shard.count_items(None).unwrap_err().code(),
         ErrorCode::NotFound

@@ -204,9 +204,9 @@ async fn invalid_and_unsupported_fields_are_refused_by_name() {
     api.send(SCROLL, json!({"with_vector": ["v9"]}))
         .await
         .assert_error(404, &["with_vector", "v9"]);
-    api.send("GET /aliases", "")
+    api.send("GET /snapshots", "")
         .await
-        .assert_error(404, &["/aliases", "not supported"]);
+        .assert_error(404, &["/snapshots", "not supported"]);
     assert_eq!(
         list_ids(&api.call(SCROLL, "").await["points"]),
         json!([0, 1, 2])

@@ -312,3 +312,62 @@ async fn check_declaration_of_deleted_tenant(is_declared: bool) {
     api.move_tenant("a", &[0, 1, 2]).await;
     assert_eq!(declare_tenant(6_000_000).await, json!([0, 1, 2]));
 }
+
+#[tokio::test]
+async fn deleted_shard_key_is_revived_only_by_its_creation() {
+    let api = start_with_tenants().await;
+    // The last tenant's deletion takes several steps.
+    for (tenant, shard_count, item_count) in
+        [("small", 1, 1), ("split", 2, 10), ("bulk", 1, 33_000)]
+    {
+        let scope = json!({"shard_key": tenant});
+        let creation = json!({"shard_key": tenant, "shards_number": shard_count});
+        api.call(&format!("PUT {C}/shards"), &creation).await;
+        let batch =
+            json!({"ids": Vec::from_iter(0..item_count), "vectors": vec![[1, 0]; item_count]});
+        api.call(
+            &format!("PUT {C}/points"),
+            json!({"shard_key": tenant, "batch": batch}),
+        )
+        .await;
+        api.call(&format!("POST {C}/shards/delete"), &scope).await;
+        upsert_points(&api, tenant)
+            .await
+            .assert_error(404, &["deleted"]);
+        let target = json!({"shard_key": tenant, "shard_indexes": [0, 1, 2]});
+        api.call(&format!("POST {R}/move-tenant"), target).await;
+        // The layouts do not list a deleted tenant.
+        let session = api
+            .cluster
+            .connect()
+            .unwrap()
+            .open_session("c")
+            .with_linearizable_reads();
+        let check_move = || async {
+            let description = session
+                .describe(raftvec_api::Describe { list_tenants: true })
+                .await?;
+            let mut moves = description
+                .placements
+                .iter()
+                .flat_map(|placement| &placement.tenant_move);
+            let is_finished = moves.any(|known| {
+                known.tenant == tenant && known.state() == raftvec_api::TenantMoveState::Finished
+            });
+            anyhow::ensure!(is_finished, "{description:?}");
+            Ok(())
+        };
+        wait_until(Duration::from_mins(2), check_move)
+            .await
+            .unwrap();
+        upsert_points(&api, tenant)
+            .await
+            .assert_error(404, &["deleted"]);
+
+        api.call(&format!("PUT {C}/shards"), &scope).await;
+        assert_eq!(count_points(&api, tenant).await.get_result()["count"], 0);
+        upsert_points(&api, tenant).await.get_result();
+        api.call(&format!("DELETE {R}/tenants/{tenant}"), "").await;
+        upsert_points(&api, tenant).await.get_result();
+    }
+}
