@@ -8,6 +8,7 @@
   `uuid` and the indexes are declared on absolute keys. The `must` conditions are repeated outside, where indexes prune with them.
 - **Words** are split by the standard library's Unicode tables, which differ between compilers. Replicas evaluate a write's filter on the rows after its
   plan, so they could diverge. Such a filter is refused in writes.
-- **`recommend`** generalizes the query by id, which is one positive example.
+- **`recommend`** generalizes the query by id, which is one positive example. The other strategies, `discover` and `context` are no
+  nearest-neighbor searches, so neither the cells' bounds nor the calibrated recall hold for them. They are exact scans with another score.
 
 None of these stores anything. `tests/test_help_center_queries.py` compares each with qdrant-client's own engine, on one shard and on three.

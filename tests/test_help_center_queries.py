@@ -10,6 +10,7 @@ from qdrant_client import QdrantClient, models
 from qdrant_client.http.exceptions import UnexpectedResponse
 
 NAME = "help-center"
+OTHER_NAME = "help-center-tickets"
 POINT_COUNT = 300
 Clients = tuple[QdrantClient, QdrantClient]
 
@@ -54,9 +55,12 @@ def clients(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Client
         vectors = models.VectorParams(size=4, distance=models.Distance.EUCLID)
         client.create_collection(NAME, vectors, shard_number=shard_count)
         client.upsert(NAME, create_points())
+        client.create_collection(OTHER_NAME, {"other": vectors})
+        client.upsert(OTHER_NAME, [models.PointStruct(id=5, vector={"other": [0.5] * 4})])
     remote.create_payload_index(NAME, "acl.grants[].group", models.PayloadSchemaType.KEYWORD)
     yield remote, local
     remote.delete_collection(NAME)
+    remote.delete_collection(OTHER_NAME)
 
 
 def match_value(key: str, value: Any) -> dict[str, Any]:
@@ -134,17 +138,27 @@ def test_points_are_listed_in_order(clients: Clients, order: dict[str, Any]) -> 
     assert actual == expected
 
 
+PAIRS = [{"positive": number, "negative": [number / 9, 0, 1, 0.5]} for number in range(9)]
+EXAMPLES = {"positive": [1, 2, [0.0] * 4], "negative": [3, [1.0] * 4]}
+
+
 @pytest.mark.parametrize(
-    "examples",
+    "body",
     [
-        {"positive": [1]},
-        {"positive": [1, 2, [0.0] * 4]},
-        {"positive": [1], "negative": [3, [1.0] * 4]},
+        {"query": {"recommend": {"positive": [1, 2]}}},
+        {"query": {"recommend": EXAMPLES}},
+        {"query": {"recommend": EXAMPLES | {"strategy": "best_score"}}},
+        {"query": {"recommend": {"negative": [3], "strategy": "best_score"}}},
+        {"query": {"recommend": EXAMPLES | {"strategy": "sum_scores"}}},
+        {"query": {"discover": {"target": 20, "context": PAIRS}}},
+        {"query": {"context": [*PAIRS, {"positive": [9.0] * 4, "negative": 30}]}},
+        {"query": {"nearest": 5}, "lookup_from": {"collection": NAME}},
+        {"query": {"nearest": 5}, "lookup_from": {"collection": OTHER_NAME, "vector": "other"}},
     ],
 )
-def test_recommendations_use_the_average_vector(clients: Clients, examples: dict[str, Any]) -> None:
-    query = models.RecommendQuery.model_validate({"recommend": examples})
-    actual, expected = (client.query_points(NAME, query).points for client in clients)
+def test_examples_give_the_same_scores(clients: Clients, body: dict[str, Any]) -> None:
+    request = models.QueryRequest.model_validate(body)
+    actual, expected = (client.query_batch_points(NAME, [request])[0].points for client in clients)
     assert [hit.id for hit in actual] == [hit.id for hit in expected]
     assert [hit.score for hit in actual] == pytest.approx([hit.score for hit in expected], abs=1e-4)
 
@@ -153,14 +167,14 @@ def test_unsupported_forms_are_refused(clients: Clients) -> None:
     client = QdrantClient(clients[0].init_options["location"], timeout=TIMEOUT_S)
     words = models.Filter.model_validate({"must": CONDITIONS[-1]})
     nested_id = models.Filter.model_validate({"must": nest_filter("a", must={"has_id": [1]})})
-    best_score = {"recommend": {"positive": [1], "strategy": "best_score"}}
+    context = models.ContextQuery.model_validate({"context": PAIRS})
     for expected_text, call in [
         ("cannot match the words", lambda: client.delete(NAME, words)),
         ("neither ids nor vectors", lambda: client.count(NAME, nested_id)),
         ("takes no offset", lambda: client.scroll(NAME, order_by="rank", offset=1)),
         (
-            "best_score",
-            lambda: client.query_points(NAME, models.RecommendQuery.model_validate(best_score)),
+            "nor be one",
+            lambda: client.query_points(NAME, 1, prefetch=models.Prefetch(query=context)),
         ),
     ]:
         with pytest.raises(UnexpectedResponse) as error:

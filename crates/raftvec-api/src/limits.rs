@@ -48,6 +48,8 @@ pub const MAX_PREFETCH_COUNT: usize = 64;
 pub const MAX_PREFETCH_DEPTH: usize = 8;
 /// The sum of the `k` of a query's prefetches.
 pub const MAX_PREFETCHED_HIT_COUNT: usize = 10_000;
+/// The positive examples of a query, and its negative ones.
+pub const MAX_EXAMPLE_COUNT: usize = 100;
 /// Weight of a prefetch in a fusion.
 pub const MAX_FUSION_WEIGHT: f32 = 1e6;
 /// Constants, variables and operators in a formula.

@@ -1261,11 +1261,26 @@ components:
               delete_alias: {type: object, required: [alias_name], properties: {alias_name: {type: string}}}
     Recommendation:
       type: object
-      required: [positive]
       properties:
-        positive: {type: array, items: {$ref: "#/components/schemas/Origin"}, minItems: 1, maxItems: 100}
+        positive: {type: array, items: {$ref: "#/components/schemas/Origin"}, maxItems: 100}
         negative: {type: array, items: {$ref: "#/components/schemas/Origin"}, maxItems: 100}
-        strategy: {enum: [average_vector]}
+        strategy: {enum: [average_vector, best_score, sum_scores]}
+    Pair:
+      type: object
+      required: [positive, negative]
+      properties:
+        positive: {$ref: "#/components/schemas/Origin"}
+        negative: {$ref: "#/components/schemas/Origin"}
+    Pairs:
+      anyOf:
+        - $ref: "#/components/schemas/Pair"
+        - {type: array, items: {$ref: "#/components/schemas/Pair"}, maxItems: 100}
+    Discovery:
+      type: object
+      required: [target]
+      properties:
+        target: {$ref: "#/components/schemas/Origin"}
+        context: {$ref: "#/components/schemas/Pairs"}
     WriteBatch:
       type: object
       required: [operations]
@@ -1360,8 +1375,15 @@ components:
             - $ref: "#/components/schemas/Nearest"
             - $ref: "#/components/schemas/Ranking"
             - {type: object, required: [recommend], properties: {recommend: {$ref: "#/components/schemas/Recommendation"}}}
+            - {type: object, required: [discover], properties: {discover: {$ref: "#/components/schemas/Discovery"}}}
+            - {type: object, required: [context], properties: {context: {$ref: "#/components/schemas/Pairs"}}}
             - {type: object, required: [order_by], properties: {order_by: {$ref: "#/components/schemas/Order"}}}
         using: {type: string, description: The generation or sparse field of the query}
+        lookup_from:
+          allOf: [{$ref: "#/components/schemas/TenantScope"}]
+          type: object
+          required: [collection]
+          properties: {collection: {type: string}, vector: {type: string}}
         prefetch:
           anyOf:
             - $ref: "#/components/schemas/Prefetch"

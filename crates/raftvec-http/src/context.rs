@@ -269,6 +269,23 @@ impl Context {
         Ok(self.session.with_tenant(tenant))
     }
 
+    /// Returns a session for linearizable reads of any collection. It does not change the token.
+    pub fn open_lookup_session(
+        &self,
+        collection: &str,
+        shard_key: Option<ShardKey>,
+    ) -> Result<Session> {
+        let tenant = shard_key.map_or_else(|| self.resolve_tenant(None), |key| Ok(key.0))?;
+        self.caller.check_action(Action::Read(&tenant))?;
+        let session = self
+            .state
+            .client
+            .open_session(collection)
+            .with_tenant(tenant);
+        session.validate_target()?;
+        Ok(session.with_linearizable_reads())
+    }
+
     /// Gives the response a token with which the caller's next read is linearizable.
     pub fn invalidate_token(&self) {
         self.session.invalidate_token();

@@ -10,6 +10,7 @@ mod json;
 mod keyed_request;
 mod model_header;
 mod query_body;
+mod query_examples;
 mod refusal_layer;
 mod response_format;
 mod response_writer;

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use raftvec_api::limits::{MAX_PREFETCH_COUNT, MAX_PREFETCH_DEPTH};
 use raftvec_api::{Error, Order, QueryCursor, Result};
 use raftvec_query::{
-    DEFAULT_LIMIT, Example, Grouping, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter,
+    DEFAULT_LIMIT, Examples, Grouping, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -19,10 +19,8 @@ use crate::json::ranking::{RANKING_KEYS, parse_ranking};
 use crate::json::record::{Selection, WithPayload, WithVector};
 use crate::json::sparse::parse_sparse_vector;
 use crate::json::{PointId, ShardKey, Unsupported, parse_json};
+use crate::query_examples::{EXAMPLE_KEYS, JsonLookup, create_scoring, is_id};
 use crate::tenant_session::ShardKeys;
-
-/// Of the positive examples, and of the negative ones. Each id takes a read.
-const MAX_EXAMPLE_COUNT: usize = 100;
 
 /// The body of `points/query`, `points/query/groups` and the older `points/search`.
 #[derive(Deserialize)]
@@ -44,7 +42,7 @@ pub struct QueryBody<'a> {
     #[serde(alias = "with_vectors")]
     with_vector: WithVector,
     prefetch: Option<&'a RawValue>,
-    lookup_from: Unsupported,
+    lookup_from: Option<JsonLookup>,
     group_by: Option<String>,
     group_size: Option<NonZeroU32>,
     with_lookup: Unsupported,
@@ -67,7 +65,7 @@ impl QueryBody<'_> {
         }
         let order = parse_order(self.query, self.using.as_deref())?;
         let query = (self.query.filter(|_| order.is_none()))
-            .map(|query| parse_query(context, query, self.using));
+            .map(|query| parse_query(context, query, self.using, self.lookup_from));
         let (scoring, mmr) = query
             .transpose()
             .map_err(|error| error.add_context("query"))?
@@ -108,7 +106,6 @@ enum IdfScope {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-#[expect(dead_code, reason = "some fields are only accepted or refused")]
 struct PrefetchBody<'a> {
     #[serde(borrow)]
     query: &'a RawValue,
@@ -118,7 +115,7 @@ struct PrefetchBody<'a> {
     params: Option<SearchParameters>,
     score_threshold: Option<f32>,
     limit: Option<NonZeroU32>,
-    lookup_from: Unsupported,
+    lookup_from: Option<JsonLookup>,
 }
 
 /// Parses one prefetch or a list at `depth`, and adds their number to `total_count`.
@@ -157,8 +154,8 @@ fn parse_prefetch(
     total_count: &mut usize,
 ) -> Result<Prefetch> {
     let body: PrefetchBody = parse_json(json.get().as_bytes())?;
-    let (scoring, mmr) =
-        parse_query(context, body.query, body.using).map_err(|error| error.add_context("query"))?;
+    let (scoring, mmr) = parse_query(context, body.query, body.using, body.lookup_from)
+        .map_err(|error| error.add_context("query"))?;
     if mmr.is_some() {
         return Err(Error::invalid_argument(
             "query: mmr is not supported in a prefetch",
@@ -254,68 +251,11 @@ fn check_no_vector_name(using: Option<&str>) -> Result<()> {
         })
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RecommendQuery<'a> {
-    #[serde(borrow)]
-    recommend: Recommendation<'a>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-#[expect(dead_code, reason = "there is only one strategy")]
-struct Recommendation<'a> {
-    #[serde(borrow)]
-    positive: Option<BoundedList<&'a RawValue, MAX_EXAMPLE_COUNT>>,
-    negative: Option<BoundedList<&'a RawValue, MAX_EXAMPLE_COUNT>>,
-    strategy: Option<Strategy>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Strategy {
-    AverageVector,
-}
-
-fn is_id(json: &RawValue) -> bool {
-    matches!(json.get().as_bytes(), [b'"' | b'0'..=b'9', ..])
-}
-
-fn parse_recommendation(
-    context: &Context,
-    query: &RawValue,
-    generation: String,
-) -> Result<Scoring> {
-    let RecommendQuery { recommend } = parse_json(query.get().as_bytes())?;
-    let parse_examples =
-        |field: &str, examples: Option<BoundedList<&RawValue, MAX_EXAMPLE_COUNT>>| {
-            let examples = examples
-                .into_iter()
-                .flatten()
-                .map(|json| match is_id(json) {
-                    true => parse_json(json.get().as_bytes()).map(|PointId(id)| Example::Item(id)),
-                    false if json.get().starts_with('{') => Err(Error::invalid_argument(
-                        "an example must be an id or a dense vector",
-                    )),
-                    false => {
-                        parse_vector(&context.body, generation.clone(), json).map(Example::Vector)
-                    }
-                });
-            (examples.collect::<Result<_>>())
-                .map_err(|error| error.add_context(format_args!("recommend.{field}")))
-        };
-    Ok(Scoring::Examples {
-        positive: parse_examples("positive", recommend.positive)?,
-        negative: parse_examples("negative", recommend.negative)?,
-        model: context.models.get_model(&generation)?.to_owned(),
-        generation,
-    })
-}
-
 fn parse_query(
     context: &Context,
     query: &RawValue,
     using: Option<String>,
+    lookup: Option<JsonLookup>,
 ) -> Result<(Scoring, Option<Mmr>)> {
     let entries = match query.get().starts_with('{') {
         true => split_by_generation(query)?,
@@ -327,11 +267,12 @@ fn parse_query(
         let ranking = parse_ranking(context.body.expand(query))?;
         return Ok((Scoring::Ranking(Box::new(ranking)), None));
     }
-    if has_key(&["recommend"]) {
-        return Ok((
-            parse_recommendation(context, query, using.unwrap_or_default())?,
-            None,
-        ));
+    if has_key(&EXAMPLE_KEYS) {
+        let generation = using.unwrap_or_default();
+        let scoring = create_scoring(context, generation, lookup, |parser| {
+            parser.parse_query(query)
+        });
+        return Ok((scoring?, None));
     }
     if has_key(&["order_by"]) {
         return Err(Error::invalid_argument(
@@ -359,22 +300,20 @@ fn parse_query(
         )));
     }
     let generation = using.or(name).unwrap_or_default();
-    let get_model = || context.models.get_model(&generation).map(str::to_owned);
     let scoring = if nearest.get().starts_with('{') {
         Scoring::SparseVector(Box::new(parse_sparse_vector(
             generation,
             context.body.expand(nearest),
         )?))
     } else if is_id(nearest) {
-        let PointId(id) = parse_json(nearest.get().as_bytes())?;
-        Scoring::Examples {
-            positive: vec![Example::Item(id)],
-            negative: Vec::new(),
-            model: get_model()?,
-            generation,
-        }
+        create_scoring(context, generation, lookup, |parser| {
+            Ok(Examples {
+                positive: vec![parser.parse_example(nearest)?],
+                ..Examples::default()
+            })
+        })?
     } else {
-        let model = get_model()?;
+        let model = context.models.get_model(&generation)?;
         Scoring::Vector(parse_vector(&context.body, generation, nearest)?.with_model(model))
     };
     let mmr = mmr.map(|mmr| Mmr {

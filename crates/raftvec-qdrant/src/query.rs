@@ -2,11 +2,12 @@
 
 use qdrant_client::qdrant::query::Variant;
 use qdrant_client::qdrant::{
-    BatchErrorMode, CountPoints, Direction, FacetCounts, Fusion, GetPoints, Mmr,
-    NearestInputWithMmr, OrderBy, PrefetchQuery, Query, QueryBatchPoints, QueryPointGroups,
-    QueryPoints, RecommendInput, RecommendStrategy, Rrf, ScrollPoints, SearchBatchPoints,
-    SearchParams, SearchPointGroups, SearchPoints, WithPayloadSelector, WithVectorsSelector,
-    start_from, with_payload_selector, with_prefetch_scores_selector, with_vectors_selector,
+    BatchErrorMode, ContextInput, ContextInputPair, CountPoints, Direction, DiscoverInput,
+    FacetCounts, Fusion, GetPoints, LookupLocation, Mmr, NearestInputWithMmr, OrderBy,
+    PrefetchQuery, Query, QueryBatchPoints, QueryPointGroups, QueryPoints, RecommendInput,
+    RecommendStrategy, Rrf, ScrollPoints, SearchBatchPoints, SearchParams, SearchPointGroups,
+    SearchPoints, WithPayloadSelector, WithVectorsSelector, start_from, with_payload_selector,
+    with_prefetch_scores_selector, with_vectors_selector,
 };
 use raftvec_api::{Error, Result};
 use serde_json::Value;
@@ -165,6 +166,29 @@ fn convert_strategy(strategy: Option<i32>) -> Result<Value> {
     })
 }
 
+fn convert_pairs(context: ContextInput, dense: &mut DenseVectors) -> Result<Value> {
+    convert_list(
+        "context",
+        context.pairs,
+        |ContextInputPair { positive, negative }| {
+            Ok(object! {
+                "positive": dense.convert_input(positive.unwrap_or_default())?,
+                "negative": dense.convert_input(negative.unwrap_or_default())?,
+            })
+        },
+    )
+}
+
+fn convert_lookup(location: LookupLocation) -> Result<Value> {
+    let LookupLocation {
+        collection_name,
+        vector_name,
+        shard_key_selector,
+    } = location;
+    let shard_key = convert_shard_keys(shard_key_selector)?;
+    Ok(object! {"collection": collection_name, "vector": vector_name, "shard_key": shard_key})
+}
+
 fn convert_scoring(query: Option<Query>, dense: &mut DenseVectors) -> Result<Value> {
     let Some(query) = query else {
         return Ok(Value::Null);
@@ -203,8 +227,13 @@ fn convert_scoring(query: Option<Query>, dense: &mut DenseVectors) -> Result<Val
         }
         Variant::Dbsf(dbsf) => object! {"dbsf": object! {"weights": convert_weights(dbsf.weights)}},
         Variant::Formula(formula) => convert_formula(formula)?,
-        Variant::Discover(_) => return Err(create_unsupported_error("query.discover")),
-        Variant::Context(_) => return Err(create_unsupported_error("query.context")),
+        Variant::Discover(DiscoverInput { target, context }) => object! {
+            "discover": object! {
+                "target": dense.convert_input(target.unwrap_or_default())?,
+                "context": convert_pairs(context.unwrap_or_default(), dense)?,
+            },
+        },
+        Variant::Context(context) => object! {"context": convert_pairs(context, dense)?},
         Variant::Sample(_) => return Err(create_unsupported_error("query.sample")),
         Variant::RelevanceFeedback(_) => {
             return Err(create_unsupported_error("query.relevance_feedback"));
@@ -225,13 +254,13 @@ fn convert_prefetch(part: PrefetchQuery, dense: &mut DenseVectors) -> Result<Val
         limit,
         lookup_from,
     } = part;
-    refuse_fields([("lookup_from", lookup_from.is_some())])?;
     let prefetch = (!prefetch.is_empty())
         .then(|| convert_list("prefetch", prefetch, |part| convert_prefetch(part, dense)));
     Ok(object! {
         "prefetch": prefetch.transpose()?,
         "query": convert_scoring(query, dense)?,
         "using": using,
+        "lookup_from": convert_optional(lookup_from, convert_lookup)?,
         "filter": convert_filter(filter)?,
         "params": convert_parameters(params)?,
         "score_threshold": convert_float("score_threshold", score_threshold)?,

@@ -20,6 +20,8 @@ pub use batch::{MAX_SEARCH_COUNT, check_batch_hit_count, check_result_size, exec
 pub use full_page::read_full_page;
 pub use groups::{Group, GroupId, Grouping};
 pub use hit_source::TenantHit;
-pub use plan::{DEFAULT_LIMIT, Example, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter};
+pub use plan::{
+    DEFAULT_LIMIT, Example, Examples, Lookup, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter,
+};
 pub use search::{GroupsResult, Search, SearchResult};
 pub use vector_names::check_vector_names;

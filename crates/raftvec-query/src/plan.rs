@@ -4,7 +4,8 @@ use std::num::NonZeroU32;
 
 use raftvec_api::limits::MAX_K;
 use raftvec_api::{
-    Error, Filter, ItemId, Order, Projection, QueryCursor, Ranking, Result, SparseVector, Vector,
+    ComparisonMode, Error, Filter, ItemId, Order, Projection, QueryCursor, Ranking, Result,
+    SparseVector, Vector,
 };
 
 /// The number of hits or groups of a request without a limit.
@@ -56,21 +57,41 @@ pub enum Scoring {
     SparseVector(Box<SparseVector>),
     /// A fusion or a formula, which needs a prefetch.
     Ranking(Box<Ranking>),
-    /// The mean of the positive examples, plus its difference from the mean of the negative ones. An
-    /// item that is an example is not a hit. A single item's vector may also be sparse.
-    Examples {
-        /// At least one.
-        positive: Vec<Example>,
-        /// May be empty.
-        negative: Vec<Example>,
-        /// The name of the generation or the sparse field.
-        generation: String,
-        /// As in [`Vector::model`].
-        model: String,
-    },
+    /// Vectors, some of which may be those of items. Such an item is not a hit.
+    Examples(Box<Examples>),
 }
 
-/// A vector of [`Scoring::Examples`].
+/// The vectors of a query by id, of a recommendation or of a discovery.
+#[derive(Default)]
+pub struct Examples {
+    /// Without one, the query is the mean of the positive examples, plus its difference from the mean
+    /// of the negative ones. The vector of a single item may then be sparse.
+    pub mode: Option<ComparisonMode>,
+    /// That of [`ComparisonMode::Discover`].
+    pub target: Option<Example>,
+    /// What the hits should be near.
+    pub positive: Vec<Example>,
+    /// What they should be far from.
+    pub negative: Vec<Example>,
+    /// The name of the generation or the sparse field.
+    pub generation: String,
+    /// As in [`Vector::model`].
+    pub model: String,
+    /// Where the items are, if not in the query's tenants and generation.
+    pub lookup: Option<Lookup>,
+}
+
+/// The source of the items of [`Examples`].
+pub struct Lookup {
+    /// It names a collection and a tenant.
+    pub session: raftvec_client::Session,
+    /// The name of their generation or sparse field.
+    pub generation: String,
+    /// Whether that collection is the query's.
+    pub is_same_collection: bool,
+}
+
+/// A vector of [`Examples`].
 pub enum Example {
     /// A dense vector of the request.
     Vector(Vector),

@@ -3,20 +3,19 @@
 use std::num::NonZeroU32;
 
 use futures::future::try_join_all;
-use raftvec_api::{Error, Item, ItemId, Projection, Query, Result, Vector};
-use raftvec_client::reserve_read_copies;
+use raftvec_api::{
+    Comparison, Error, Item, ItemId, Projection, Query, Result, SparseVector, Vector,
+};
+use raftvec_client::{Session, reserve_read_copies};
 
 use crate::hit_source::HitSource;
-use crate::plan::{DEFAULT_LIMIT, Example, Prefetch, Scoring};
+use crate::plan::{DEFAULT_LIMIT, Example, Examples, Prefetch, Scoring};
 
 /// The vector of a part of a query, as examples that may refer to items.
 pub struct StoredVector {
     /// The index of the prefetch at each depth that leads to the part.
     path: Vec<usize>,
-    positive: Vec<Example>,
-    negative: Vec<Example>,
-    name: String,
-    model: String,
+    examples: Box<Examples>,
 }
 
 /// Returns the part at `path`, and adds its references and those of its prefetches to `stored_vectors`.
@@ -31,17 +30,9 @@ pub fn build_query(
         Scoring::Vector(vector) => query.vector = Some(vector),
         Scoring::SparseVector(vector) => query.sparse_vector = Some(vector),
         Scoring::Ranking(ranking) => query.ranking = Some(ranking),
-        Scoring::Examples {
-            positive,
-            negative,
-            generation,
-            model,
-        } => stored_vectors.push(StoredVector {
+        Scoring::Examples(examples) => stored_vectors.push(StoredVector {
             path: path.to_vec(),
-            positive,
-            negative,
-            name: generation,
-            model,
+            examples,
         }),
     }
     query.prefetch = Vec::from_iter(prefetch.into_iter().enumerate().map(|(index, part)| Query {
@@ -62,54 +53,95 @@ pub fn build_query(
 impl StoredVector {
     /// Gives the query of `source` this vector, and excludes its items from the hits.
     pub async fn load_into(&self, source: &mut HitSource) -> Result<()> {
+        let Examples {
+            mode,
+            target,
+            positive,
+            negative,
+            generation,
+            model,
+            ..
+        } = &*self.examples;
         let (mut vectors, mut sparse_vector) = (Vec::new(), None);
-        for example in self.positive.iter().chain(&self.negative) {
+        for example in positive.iter().chain(negative).chain(target) {
             match example {
                 Example::Vector(vector) => vectors.push(vector.clone()),
                 Example::Item(id) => {
                     let (tenant_index, item) = self.find_item(source, id).await?;
-                    source.excluded_ids.push((tenant_index, id.clone()));
-                    vectors.extend(item.find_vector(&self.name).cloned());
-                    sparse_vector = sparse_vector.or(item.find_sparse_vector(&self.name).cloned());
+                    (source.excluded_ids).extend(tenant_index.map(|index| (index, id.clone())));
+                    vectors.extend(item.find_vector(self.get_lookup_name()).cloned());
+                    sparse_vector =
+                        sparse_vector.or(item.find_sparse_vector(self.get_lookup_name()).cloned());
                 }
             }
         }
-        let vector = match (self.positive.len(), self.negative.len()) {
-            (0, _) => {
+        for vector in &mut vectors {
+            (vector.generation, vector.model) = (generation.clone(), model.clone());
+        }
+        let (mut comparison, positive_count) = (None, positive.len());
+        let vector = match (mode, positive_count, negative.len()) {
+            (None, 0, _) => {
                 return Err(Error::invalid_argument(
                     "query: recommend needs a positive example",
                 ));
             }
-            (1, 0) => vectors.pop(),
+            (None, 1, 0) => vectors.pop(),
             _ if sparse_vector.is_some() => {
                 return Err(Error::invalid_argument(format!(
-                    "query: recommend does not support the sparse field {:?}",
-                    self.name
+                    "query: recommend, discover and context do not support the sparse field {generation:?}"
                 )));
             }
-            (positive_count, _) => Some(Vector::new(
-                &self.name,
-                &combine_examples(&vectors, positive_count)?,
-            )),
+            (None, ..) => Some(
+                Vector::new(generation, &combine_examples(&vectors, positive_count)?)
+                    .with_model(model),
+            ),
+            (&Some(mode), _, negative_count) => {
+                let vector = (vectors.last().cloned())
+                    .ok_or_else(|| Error::invalid_argument("query: there is no example"))?;
+                vectors.truncate(positive_count + negative_count);
+                let negative = vectors.split_off(positive_count);
+                comparison = Some(Box::new(Comparison {
+                    mode: mode.into(),
+                    positive: vectors,
+                    negative,
+                }));
+                source.is_exact = true;
+                Some(vector)
+            }
         };
         if let Some(query) = &mut source.query {
             let part = (self.path.iter()).fold(query, |part, &index| &mut part.prefetch[index]);
-            part.vector = vector.map(|vector| vector.with_model(&self.model));
-            part.sparse_vector = sparse_vector.map(Box::new);
+            (part.vector, part.comparison) = (vector, comparison);
+            part.sparse_vector = sparse_vector.map(|vector| {
+                Box::new(SparseVector {
+                    field: generation.clone(),
+                    ..vector
+                })
+            });
         }
         Ok(())
     }
 
-    async fn find_item(&self, source: &HitSource, id: &ItemId) -> Result<(usize, Item)> {
-        let name = &self.name;
+    fn get_lookup_name(&self) -> &str {
+        let lookup = self.examples.lookup.as_ref();
+        lookup.map_or(&self.examples.generation, |lookup| &lookup.generation)
+    }
+
+    /// Also returns the index of the item's tenant, if the query searches that.
+    async fn find_item(&self, source: &HitSource, id: &ItemId) -> Result<(Option<usize>, Item)> {
+        let (name, lookup) = (self.get_lookup_name(), self.examples.lookup.as_ref());
         let projection = Projection {
-            generations: vec![name.clone()],
+            generations: vec![name.to_owned()],
             ..Projection::new(false, true)
         };
         let _reservation =
             reserve_read_copies(None, Some(&projection), None, source.tenants.len())?;
-        let reads = (0..source.tenants.len()).map(async |tenant_index| {
-            let session = source.get_session(tenant_index)?;
+        let tenant_count = lookup.map_or(source.tenants.len(), |_| 1);
+        let reads = (0..tenant_count).map(async |tenant_index| {
+            let mut session = source.get_session(tenant_index)?;
+            if let Some(lookup) = lookup {
+                session = lookup.session.with_timeout(session.get_read_timeout());
+            }
             let item = session
                 .get(vec![id.clone()], projection.clone())
                 .await?
@@ -135,6 +167,11 @@ impl StoredVector {
                 "query: id {id} exists in tenants {first:?} and {second:?}; send its vector instead"
             )));
         }
+        let tenant_index = lookup.map_or(Some(tenant_index), |lookup| {
+            let is_lookup_tenant =
+                |session: &Session| session.get_tenant() == lookup.session.get_tenant();
+            (source.tenants.iter().position(is_lookup_tenant)).filter(|_| lookup.is_same_collection)
+        });
         Ok((tenant_index, item))
     }
 }

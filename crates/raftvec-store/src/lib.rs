@@ -7,6 +7,7 @@
 
 mod apply;
 mod backup_restore;
+mod comparison;
 mod config;
 mod deduplication;
 mod describe;

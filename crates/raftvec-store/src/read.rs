@@ -12,6 +12,7 @@ use raftvec_api::{
 use raftvec_index::{Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
 use raftvec_resources::{Deadline, Reservation, get_memory_budget};
 
+use crate::comparison::ExampleScorer;
 use crate::exact_ranking::ExactRanking;
 use crate::filter::{ItemFilter, VectorFilter};
 use crate::generation::Generation;
@@ -106,6 +107,13 @@ impl RowSource for QueryRows<'_> {
     }
 }
 
+fn get_result_metric(generation: &Generation, query: &Query) -> raftvec_api::Metric {
+    match query.comparison {
+        Some(_) => raftvec_api::Metric::Dot,
+        None => generation.metadata.spec.metric(),
+    }
+}
+
 fn convert_search_error(error: SearchError) -> Error {
     match error {
         SearchError::Cancelled => create_deadline_error(),
@@ -160,7 +168,7 @@ impl View {
         });
         let result = QueryResult {
             generation: vector.generation.clone(),
-            metric: generation.metadata.spec.metric,
+            metric: get_result_metric(generation, query).into(),
             hits: hits.collect(),
             has_id_order: query.exact || query.search_after.is_some(),
             ..QueryResult::default()
@@ -345,9 +353,13 @@ impl View {
         query: &Query,
         filter: &ItemFilter<'_>,
     ) -> Result<Vec<Neighbor>> {
+        let scorer = (query.comparison.as_ref())
+            .map(|comparison| ExampleScorer::new(self, generation, comparison))
+            .transpose()?;
+        let vector_count = 1 + scorer.as_ref().map_or(0, ExampleScorer::get_example_count);
         let mut vectors = filter
             .iter_matches()
-            .take_while(|_| deadline.admit_work(generation.estimate_read_ns()))
+            .take_while(|_| deadline.admit_work(vector_count * generation.estimate_read_ns()))
             .filter_map(|item| generation.find_vector(&self.items, item))
             .peekable();
         let metric = generation.metadata.get_index_config().metric;
@@ -356,7 +368,10 @@ impl View {
             let batch = Vec::from_iter(vectors.by_ref().take(READ_BATCH_COUNT));
             generation
                 .read_located_vectors(&batch, &mut |row, vector: &[f32]| {
-                    let score = metric.compute_score(values, vector);
+                    let score = match &scorer {
+                        Some(scorer) => scorer.compute_score(values, vector),
+                        None => metric.compute_score(values, vector),
+                    };
                     ranking.offer_row(Neighbor { row, score }, || {
                         self.find_row_id(generation, row)
                     });
@@ -371,7 +386,7 @@ impl View {
         generation: &Generation,
         query: &'a Query,
     ) -> Result<ExactRanking<'a>> {
-        let metric = generation.metadata.spec.metric();
+        let metric = get_result_metric(generation, query);
         ExactRanking::new(metric, query.k as usize, query.search_after.as_deref())
     }
 

@@ -38,6 +38,7 @@ impl read_request::Operation {
             filter.check_cluster_version(cluster_version)?;
         }
         let feature = match self {
+            Self::Query(query) if query.comparison.is_some() => "a comparison with examples",
             Self::Facet(_) => "a facet",
             Self::OrderedScroll(_) => "order_by",
             Self::Query(query) if query.search_after.is_some() => "search_after",

@@ -7,7 +7,7 @@ use crate::limits::{
     MAX_SPARSE_TERM_COUNT,
 };
 use crate::ranking::Kind as RankingKind;
-use crate::{Error, Projection, Query, Ranking, Result};
+use crate::{Comparison, ComparisonMode, Error, Projection, Query, Ranking, Result};
 
 impl Query {
     pub(super) fn validate(&self) -> Result<()> {
@@ -78,6 +78,9 @@ impl Query {
             self.k as usize,
             usize::from(!self.only_statistics)..=MAX_K,
         )?;
+        if let Some(comparison) = &self.comparison {
+            self.validate_comparison(comparison, depth)?;
+        }
         if self.score_threshold.is_some_and(f32::is_nan) {
             return Err(Error::invalid_argument("score_threshold is NaN"));
         }
@@ -91,6 +94,41 @@ impl Query {
                 (part.validate_prefetch(depth + 1))
                     .map_err(|error| error.add_context(format_args!("prefetch[{index}]")))
             })
+    }
+
+    fn validate_comparison(&self, comparison: &Comparison, depth: usize) -> Result<()> {
+        let Comparison {
+            mode,
+            positive,
+            negative,
+        } = comparison;
+        super::field_checks::check_enum::<ComparisonMode>("comparison mode", *mode)?;
+        if !self.exact || depth > 0 || !self.prefetch.is_empty() {
+            return Err(Error::invalid_argument(
+                "a comparison with examples must be exact, and can neither have a prefetch nor be one",
+            ));
+        }
+        let has_pairs = matches!(
+            comparison.mode(),
+            ComparisonMode::Context | ComparisonMode::Discover
+        );
+        let limit = crate::limits::MAX_EXAMPLE_COUNT;
+        check_range("number of positive examples", positive.len(), 0..=limit)?;
+        let range = match has_pairs {
+            true => positive.len()..=positive.len(),
+            false => usize::from(positive.is_empty())..=limit,
+        };
+        check_range("number of negative examples", negative.len(), range)?;
+        let vector = require_field("query vector", self.vector.as_ref())?;
+        positive.iter().chain(negative).try_for_each(|example| {
+            if example.generation != vector.generation {
+                return Err(Error::invalid_argument(format!(
+                    "an example has generation {:?}, but the query has {:?}",
+                    example.generation, vector.generation
+                )));
+            }
+            example.validate()
+        })
     }
 
     fn validate_prefetch(&self, depth: usize) -> Result<()> {

@@ -36,7 +36,8 @@ pub fn reserve_query_copies(
     destination_count: usize,
 ) -> Result<Reservation<'static>> {
     let estimate_part = |part: &Query| {
-        let ranking_bytes = part.ranking.as_ref().map_or(0, Message::encoded_len);
+        let ranking_bytes = part.ranking.as_ref().map_or(0, Message::encoded_len)
+            + part.comparison.as_ref().map_or(0, Message::encoded_len);
         let sparse_bytes = part.sparse_vector.as_ref().map_or(0, Message::encoded_len);
         (size_of::<Query>() + sparse_bytes) * COPIES_PER_DESTINATION
             + ranking_bytes.min(MAX_FORMULA_EXPRESSION_COUNT) * MEMORY_PER_VALUE_BYTES

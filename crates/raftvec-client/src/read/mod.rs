@@ -101,6 +101,12 @@ impl<'a> Reader<'a> {
             vector,
             destination_count,
         )?;
+        let _example_reservation = match operation {
+            Operation::Query(query) if query.comparison.is_some() => {
+                Some(fan_out_memory::reserve_query_copies(query, shard_count)?)
+            }
+            _ => None,
+        };
         let parts = self.split_operation(operation);
         let reads = parts.iter().map(|(shard_index, part)| {
             // The refusal of one shard cancels the work of the others.
