@@ -1,10 +1,15 @@
-//! Prints the CPU time that three local nodes spend on small and large requests, over gRPC and HTTP.
+//! Prints the CPU time that three local nodes spend on small and large requests, over the native API,
+//! HTTP and Qdrant's gRPC API.
 //!
 //! `cargo run --release --workspace --example measure_http`, after building `raftvec`.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use qdrant_client::qdrant::points_client::PointsClient;
+use qdrant_client::qdrant::{
+    NamedVectors, PointStruct, QueryPointsBuilder, ScrollPointsBuilder, UpsertPointsBuilder,
+};
 use raftvec_api::{CollectionSpec, GenerationSpec, Item, Projection, Query, Scroll, Vector};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, find_raftvec_binary};
 use reqwest::Method;
@@ -64,11 +69,12 @@ impl Comparison<'_> {
         Ok(((get_cpu_time()? - start_cpu_time) / request_count).as_secs_f64() * 1e3)
     }
 
-    async fn report_request<T>(
+    async fn report_request<T, U>(
         &self,
         label: &str,
         (method, route, body): (Method, &str, Value),
         send_grpc: impl AsyncFn() -> raftvec_api::Result<T>,
+        send_qdrant: impl AsyncFn() -> Result<U, tonic::Status>,
     ) -> Result<()> {
         let (address, collection) = (self.cluster.nodes[0].http_address, &self.collection);
         let client = reqwest::Client::builder().no_proxy().build()?;
@@ -80,7 +86,12 @@ impl Comparison<'_> {
         };
         let grpc_ms = self.measure_cpu_ms(async || Ok(send_grpc().await?)).await?;
         let http_ms = self.measure_cpu_ms(send_http).await?;
-        println!("{collection} {label:<14} gRPC {grpc_ms:7.2} ms  HTTP {http_ms:7.2} ms");
+        let qdrant_ms = self
+            .measure_cpu_ms(async || Ok(send_qdrant().await?))
+            .await?;
+        println!(
+            "{collection} {label:<14} native {grpc_ms:7.3} ms  HTTP {http_ms:7.3} ms  Qdrant's gRPC {qdrant_ms:7.3} ms"
+        );
         Ok(())
     }
 }
@@ -104,6 +115,7 @@ async fn compare_interfaces(cluster: &LocalCluster, dimension: u32) -> Result<()
         cluster,
         collection: collection.clone(),
     };
+    let qdrant = PointsClient::connect(format!("http://{}", cluster.nodes[0].grpc_address)).await?;
     let items = Vec::from_iter((0..ITEM_COUNT).map(|id| build_item(id, dimension)));
     open_session().upsert(items.clone()).await?;
 
@@ -114,12 +126,19 @@ async fn compare_interfaces(cluster: &LocalCluster, dimension: u32) -> Result<()
             ..Query::default()
         };
         let body = json!({"query": {"nearest": format_vector(&items[0])}, "using": GENERATION, "limit": k});
+        let request = QueryPointsBuilder::new(&collection)
+            .query(items[0].vectors[0].to_floats())
+            .using(GENERATION)
+            .limit(k.into())
+            .build();
+        let send_qdrant = async || qdrant.clone().query(request.clone()).await;
         let send_grpc = async || open_session().query(query.clone()).await;
         comparison
             .report_request(
                 &format!("query {k}"),
                 (Method::POST, "points/query", body),
                 send_grpc,
+                send_qdrant,
             )
             .await?;
     }
@@ -129,22 +148,43 @@ async fn compare_interfaces(cluster: &LocalCluster, dimension: u32) -> Result<()
         ..Scroll::default()
     };
     let body = json!({"limit": ITEM_COUNT, "with_vector": true});
+    let request = ScrollPointsBuilder::new(&collection)
+        .limit(ITEM_COUNT)
+        .with_vectors(true)
+        .build();
+    let send_qdrant = async || qdrant.clone().scroll(request.clone()).await;
     let send_grpc = async || open_session().scroll(scroll.clone()).await;
     comparison
         .report_request(
             "scroll 1000",
             (Method::POST, "points/scroll", body),
             send_grpc,
+            send_qdrant,
         )
         .await?;
     for batch in [&items[..1], &items] {
         let body = json!({"points": format_points(batch)});
+        let points = Vec::from_iter(std::iter::zip(0_u64.., batch).map(|(id, item)| {
+            let vectors =
+                NamedVectors::default().add_vector(GENERATION, item.vectors[0].to_floats());
+            PointStruct::new(
+                id,
+                vectors,
+                [(
+                    "text",
+                    build_payload()["text"].as_str().unwrap_or_default().into(),
+                )],
+            )
+        }));
+        let request = UpsertPointsBuilder::new(&collection, points).build();
+        let send_qdrant = async || qdrant.clone().upsert(request.clone()).await;
         let send_grpc = async || open_session().upsert(batch.to_vec()).await;
         comparison
             .report_request(
                 &format!("upsert {}", batch.len()),
                 (Method::PUT, "points", body),
                 send_grpc,
+                send_qdrant,
             )
             .await?;
     }
