@@ -118,6 +118,14 @@ def test_facets_count_each_value_once_for_each_point(clients: Clients, key: str)
         assert repr(actual) == repr(expected)
 
 
+def test_facet_of_a_declared_key_has_only_its_type(clients: Clients) -> None:
+    remote, local = clients
+    remote.create_payload_index(NAME, "tags", models.PayloadSchemaType.KEYWORD)
+    actual = remote.facet(NAME, "tags").hits
+    remote.delete_payload_index(NAME, "tags")
+    assert actual == [hit for hit in local.facet(NAME, "tags").hits if isinstance(hit.value, str)]
+
+
 @pytest.mark.parametrize(
     "order",
     [

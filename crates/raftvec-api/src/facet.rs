@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use crate::match_value::Kind;
-use crate::{MatchValue, PayloadPath, PayloadValue, ValueCount, ValueCounts};
+use crate::{MatchValue, PayloadFieldType, PayloadPath, PayloadValue, ValueCount, ValueCounts};
 
 /// A count with its value, in a table with spare capacity and in the sorted result.
 const MEMORY_PER_VALUE_BYTES: usize = 192;
@@ -25,11 +25,25 @@ pub struct ValueCounter {
 }
 
 impl ValueCounter {
-    /// Counts each distinct value at `path` in one item's `payload`.
-    pub fn add_payload(&mut self, path: &PayloadPath, payload: &[u8]) {
+    /// Counts each distinct value at `path` in one item's `payload`. As in Qdrant, a key that is
+    /// declared as a keyword, an integer or a boolean has only values of that `field_type`.
+    pub fn add_payload(
+        &mut self,
+        path: &PayloadPath,
+        field_type: Option<PayloadFieldType>,
+        payload: &[u8],
+    ) {
+        use PayloadFieldType::{Bool, Integer, Keyword};
         let mut values = BTreeSet::new();
         path.visit_values(payload, |value| {
+            let is_other_type = match field_type {
+                Some(Keyword) => !matches!(value, PayloadValue::Text(_)),
+                Some(Integer) => !matches!(value, PayloadValue::Number(_)),
+                Some(Bool) => !matches!(value, PayloadValue::Boolean(_)),
+                _ => false,
+            };
             values.extend(match value {
+                _ if is_other_type => None,
                 PayloadValue::Text(text) => Some(FacetValue::Text(text.to_owned())),
                 PayloadValue::Boolean(boolean) => Some(FacetValue::Boolean(boolean)),
                 PayloadValue::Number(number) => (number.to_integer())

@@ -22,7 +22,9 @@ impl View {
         deadline: &Deadline,
     ) -> Result<ValueCounts> {
         let mut path = PayloadPath::parse_as(&facet.key, true)?;
-        if self.indexed_keys.get(&facet.key) == Some(&PayloadFieldType::Uuid.into()) {
+        let field_type = (self.indexed_keys.get(&facet.key))
+            .and_then(|&number| PayloadFieldType::try_from(number).ok());
+        if field_type == Some(PayloadFieldType::Uuid) {
             path = path.with_conversion(Conversion::Uuid);
         }
         let tenant = self.get_tenant(tenant_name);
@@ -31,7 +33,7 @@ impl View {
         for item in filter.iter_matches() {
             let payload = self.items.get_payload(item);
             check_deadline(deadline, payload.len())?;
-            counter.add_payload(&path, &payload);
+            counter.add_payload(&path, field_type, &payload);
             if counter.get_value_count() > MAX_FACET_VALUE_COUNT {
                 return Err(Error::invalid_argument(format!(
                     "key {:?} has more than {MAX_FACET_VALUE_COUNT} distinct values on one shard; narrow the filter",
