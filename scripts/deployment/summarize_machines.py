@@ -1,7 +1,7 @@
 """Prints where the time of a deployment's machines went, from the files of `machine.sh`.
 
 Each argument is the output directory of one machine. With `--window`, the table covers that
-period. Otherwise there is one for each restart, from a node's start until its voters serve.
+period. Otherwise there is one for each restart, from a node's start until its replicas serve again.
 """
 
 import argparse
@@ -85,15 +85,19 @@ def measure_window(machine: Machine, start_s: float, end_s: float) -> Figures:
 
 def measure_restart(machine: Machine, start_s: float) -> Figures:
     """Returns the durations of a restart, and the machine's shares until it serves."""
-    pending_groups = {
+    opened_groups = {
         group
         for time, group in OPENING_LINE.findall(machine.log)
         if 0 <= datetime.fromisoformat(time).timestamp() - start_s < OPENING_TIMEOUT_S
     }
+    pending_groups: set[str] = set()
     served_s, phases = start_s, ""
     for time, group, group_phases in SERVING_LINE.findall(machine.log):
         time_s = datetime.fromisoformat(time).timestamp()
-        if time_s > start_s and group in pending_groups:
+        # A copy that had yet to serve is not part of the recovery.
+        if time_s < start_s and group in opened_groups:
+            pending_groups.add(group)
+        elif group in pending_groups:
             pending_groups.remove(group)
             served_s, phases = time_s, group_phases
     figures = {"Seconds until serving": served_s - start_s}

@@ -164,6 +164,11 @@ impl<'a> LoadGenerator<'a> {
             remaining_count -= u64::from(is_selected) * row_count;
             is_selected
         });
+        let mut tenants = tenants.peekable();
+        if tenants.peek().is_none() && self.share < 1.0 {
+            // This load generator has only large tenants. The others decide when the backfill ends.
+            return Ok(());
+        }
         if self.options.get_backfill_rate() > 0 {
             self.migration.migrate_tenants(tenants).await?;
         }

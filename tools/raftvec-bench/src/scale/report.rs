@@ -10,7 +10,7 @@ use super::outage_figures::{OutageFigures, summarize_outages};
 use super::timeline::{Timeline, WindowFigures};
 use super::trace::Trace;
 use super::usage::Usage;
-use super::verdict::{check_outage, check_steady_window};
+use super::verdict::{check_outage, check_steady_window, check_window_requests};
 
 #[derive(Serialize)]
 pub struct ScaleReport<'a> {
@@ -75,13 +75,21 @@ fn check_stage(trace: &Trace, stage_index: usize, outages: &[OutageFigures]) -> 
         let stage = trace.stages.get(index);
         stage.map_or(f64::MAX, |stage| timeline.get_offset_s(stage.window.start))
     };
-    for event in &timeline.returns {
-        if event.served_at > window.start {
+    let mut is_in_earlier_outage = false;
+    for event in (timeline.returns.iter()).filter(|event| event.served_at > window.start) {
+        if stage_index > 0 && event.failed_at < window.start {
+            is_in_earlier_outage = true;
+        } else {
             window.end = window.end.min(event.failed_at).max(window.start);
         }
     }
     let backfill_rate = trace.options.deployment.get_backfill_rate();
-    let mut conditions = check_steady_window(&timeline.summarize_window(&window), backfill_rate);
+    let figures = timeline.summarize_window(&window);
+    let mut conditions = if is_in_earlier_outage {
+        check_window_requests(&figures)
+    } else {
+        check_steady_window(&figures, backfill_rate)
+    };
     // The last poll before a failure may precede the first stage.
     let start_s = if stage_index == 0 {
         f64::MIN
@@ -134,6 +142,7 @@ mod tests {
     use raftvec_harness::Recall;
 
     use super::*;
+    use crate::scale::monitor::NodeReturn;
     use crate::scale::trace::{Stage, TRACE_VERSION};
     use crate::scale::verdict::tests::{add_query, build_valid_timeline};
 
@@ -166,5 +175,16 @@ mod tests {
         add_query(&mut trace.timeline, 15, 10_000, Some("refused"));
         let report = ScaleReport::new(&trace);
         assert!(report.stages[0].valid && !report.stages[1].valid && !report.valid);
+
+        // The later rate is also judged if it begins during an outage.
+        trace.timeline.returns.push(NodeReturn {
+            node_index: 0,
+            replicas: vec![(0, 0)],
+            failed_at: Duration::from_secs(5),
+            started_at: None,
+            served_at: Duration::from_secs(18),
+            transferred_bytes: 0,
+        });
+        assert!(!ScaleReport::new(&trace).stages[1].valid);
     }
 }
