@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::blob::prefetch_values;
+use super::blob::{prefetch_line, prefetch_values};
 use super::directory::{Directory, Group};
 use super::encoding::SignTables;
 use super::kernels::{CellSimd, run_kernel};
@@ -18,6 +18,7 @@ const SIGN_BOUND_WIDTH: f32 = 2.0;
 const CODE_BOUND_WIDTH: f32 = 1.5;
 /// In groups. A group's signs are prefetched at half this distance.
 const PREFETCH_DISTANCE: usize = 12;
+const GROUPS_PER_STEP: usize = 32;
 /// The size of a [`Neighborhood`].
 const NEIGHBOR_COUNT: usize = 512;
 
@@ -28,13 +29,13 @@ pub(super) struct NearestCell {
     pub squared_distance: f32,
 }
 
-/// Returns upper bounds of minus half the squared distances, and the minimum for cells that are not open.
+/// Converts upper bounds of the products to those of minus half the squared distances. The lanes that
+/// `mask` lacks get the minimum.
 #[inline(always)]
-fn bound_scores(group: &Group, vector: &SignTables, products: Lanes, errors: Lanes) -> Lanes {
-    let bounds = map_lanes(|lane| {
-        products[lane] + errors[lane] - 0.5 * (vector.squared_norm + group.squared_norms[lane])
-    });
-    select_lanes(group.open_mask, &bounds, f32::MIN)
+fn bound_scores(group: &Group, vector: &SignTables, products: Lanes, mask: u32) -> Lanes {
+    let bounds =
+        map_lanes(|lane| products[lane] - 0.5 * (vector.squared_norm + group.squared_norms[lane]));
+    select_lanes(mask, &bounds, f32::MIN)
 }
 
 #[inline(always)]
@@ -47,8 +48,9 @@ fn bound_scores_by_codes(
     let error = CODE_BOUND_WIDTH
         * layout.routing_quantizer.get_product_error()
         * vector.squared_norm.sqrt();
-    let errors = map_lanes(|lane| error * group.code_scales[lane]);
-    bound_scores(group, vector, group.estimate_products(simd, vector), errors)
+    let estimates = group.estimate_products(simd, vector);
+    let products = map_lanes(|lane| estimates[lane] + error * group.code_scales[lane]);
+    bound_scores(group, vector, products, group.open_mask)
 }
 
 impl Directory {
@@ -66,22 +68,16 @@ impl Directory {
         }
         let tables = SignTables::new(vector);
         run_kernel!(Kernel::get_fastest(), |simd| {
-            // A constant lets the compiler unroll the common layouts.
-            let mut bounds = match layout.sketch_chunk_count {
-                1 => self.bound_scores_by_signs(simd, layout, 1, &tables),
-                2 => self.bound_scores_by_signs(simd, layout, 2, &tables),
-                count => self.bound_scores_by_signs(simd, layout, count, &tables),
-            };
-            if let Some(bound) = excluded_index.and_then(|at| bounds.as_flattened_mut().get_mut(at))
-            {
-                *bound = f32::MIN;
-            }
-            let mut comparison = Comparison {
-                directory: self,
-                vector,
-                limit,
-                nearest: None,
-            };
+            let mut bounds = Vec::with_capacity(self.groups.len());
+            self.visit_sign_bounds(
+                simd,
+                layout,
+                &tables,
+                excluded_index,
+                #[inline(always)]
+                |_, lanes| bounds.push(lanes),
+            );
+            let mut comparison = Comparison::new(self, vector, limit);
             // The cell with the greatest bound comes first, because its distance excludes most others.
             if let Some(index) = find_greatest_value(simd, &bounds) {
                 comparison.compare_cell(
@@ -91,53 +87,110 @@ impl Directory {
             }
             let mut candidates =
                 self.list_candidates(simd, layout, &tables, &bounds, -0.5 * comparison.limit);
-            if !candidates.is_empty() {
-                candidates.select_nth_unstable_by(0, |a, b| b.0.total_cmp(&a.0));
-            }
-            for (rank, &(bound, index)) in candidates.iter().enumerate() {
-                if let Some(&(_, later)) = candidates.get(rank + PREFETCH_DISTANCE / 3) {
-                    prefetch_values(self.get_cell(later).centroid.get_components());
-                }
-                comparison.compare_cell(bound, index);
-            }
+            comparison.compare_cells(&mut candidates);
             comparison.nearest
         })
     }
 
+    /// Returns an open routed cell other than `excluded_index` that is about as near to `vector` as the
+    /// nearest. It compares only the centroid with the best leading signs in each lane of the groups.
+    pub fn find_near_cell(
+        &self,
+        layout: Layout,
+        vector: &[f32],
+        excluded_index: Option<usize>,
+    ) -> Option<NearestCell> {
+        let tables = SignTables::new(vector);
+        run_kernel!(Kernel::get_fastest(), |simd| {
+            let (mut maxima, mut group_indexes) = ([f32::MIN; LANE_COUNT], [0; LANE_COUNT]);
+            self.visit_sign_bounds(
+                simd,
+                layout,
+                &tables,
+                excluded_index,
+                #[inline(always)]
+                |index, bounds| {
+                    let old_indexes = group_indexes;
+                    group_indexes = map_lanes(|lane| {
+                        if bounds[lane] > maxima[lane] {
+                            index as u32
+                        } else {
+                            old_indexes[lane]
+                        }
+                    });
+                    maxima = map_lanes(|lane| select_max(bounds[lane], maxima[lane]));
+                },
+            );
+            let (maxima, group_indexes) = std::hint::black_box((maxima, group_indexes));
+            let mut candidates = Vec::with_capacity(LANE_COUNT);
+            for lane in iter_set_bits(simd.find_greater_lanes(&maxima, f32::MIN)) {
+                let index = group_indexes[lane] as usize * LANE_COUNT + lane;
+                prefetch_line(&self.get_cell(index).centroid);
+                candidates.push((maxima[lane], index));
+            }
+            let mut comparison = Comparison::new(self, vector, f32::MAX);
+            comparison.compare_cells(&mut candidates);
+            comparison.nearest
+        })
+    }
+
+    /// Passes the index of each group and the bounds from its leading signs to `visit`.
     #[inline(always)]
-    fn bound_scores_by_signs(
+    fn visit_sign_bounds(
         &self,
         simd: impl CellSimd,
         layout: Layout,
+        vector: &SignTables,
+        excluded_index: Option<usize>,
+        mut visit: impl FnMut(usize, Lanes),
+    ) {
+        let error = SIGN_BOUND_WIDTH * layout.get_sketch_error() * vector.squared_norm.sqrt();
+        let (excluded_index, mut sums) = (
+            excluded_index.unwrap_or(usize::MAX),
+            [[0; LANE_COUNT]; GROUPS_PER_STEP],
+        );
+        for start in (0..self.groups.len()).step_by(GROUPS_PER_STEP) {
+            // One loop would be a dependency chain longer than the CPU's instruction window. A constant
+            // lets the compiler unroll the common layouts.
+            match layout.sketch_chunk_count {
+                1 => self.sum_leading_signs(simd, 1, vector, start, &mut sums),
+                2 => self.sum_leading_signs(simd, 2, vector, start, &mut sums),
+                count => self.sum_leading_signs(simd, count, vector, start, &mut sums),
+            }
+            for ((sums, group), index) in sums.iter().zip(&self.groups[start..]).zip(start..) {
+                let products = map_lanes(|lane| {
+                    (sums[lane] as f32 * vector.step + error) * group.sign_scales[lane]
+                });
+                let excluded_mask = u32::from(index == excluded_index / LANE_COUNT)
+                    << (excluded_index % LANE_COUNT);
+                visit(
+                    index,
+                    bound_scores(group, vector, products, group.open_mask & !excluded_mask),
+                );
+            }
+        }
+    }
+
+    /// Sets `sums` to those of the groups from `start` on.
+    #[inline(always)]
+    fn sum_leading_signs(
+        &self,
+        simd: impl CellSimd,
         chunk_count: usize,
         vector: &SignTables,
-    ) -> Vec<Lanes> {
-        let error = SIGN_BOUND_WIDTH * layout.get_sketch_error() * vector.squared_norm.sqrt();
-        let (tables, mut sums) = (
-            &vector.tables[..chunk_count],
-            Vec::with_capacity(self.groups.len()),
-        );
-        // One loop would be a dependency chain longer than the CPU's instruction window.
-        for (index, group) in self.groups.iter().enumerate() {
-            if let Some(later) = self.groups.get(index + PREFETCH_DISTANCE) {
+        start: usize,
+        sums: &mut [[i32; LANE_COUNT]],
+    ) {
+        let (groups, tables) = (&self.groups[start..], &vector.tables[..chunk_count]);
+        for (index, (sums, group)) in sums.iter_mut().zip(groups).enumerate() {
+            if let Some(later) = groups.get(index + PREFETCH_DISTANCE) {
                 later.prefetch_sign_fields();
             }
-            if let Some(later) = self.groups.get(index + PREFETCH_DISTANCE / 2) {
+            if let Some(later) = groups.get(index + PREFETCH_DISTANCE / 2) {
                 prefetch_values(&later.codes[..chunk_count]);
             }
-            let terms = simd.sum_signs(&group.codes[..chunk_count], tables);
-            sums.push(map_lanes(|lane| terms[lane] as f32));
+            *sums = simd.sum_signs(&group.codes[..chunk_count], tables);
         }
-        for (sums, group) in sums.iter_mut().zip(&self.groups) {
-            let products = map_lanes(|lane| sums[lane] * vector.step * group.sign_scales[lane]);
-            *sums = bound_scores(
-                group,
-                vector,
-                products,
-                map_lanes(|lane| error * group.sign_scales[lane]),
-            );
-        }
-        sums
     }
 
     /// Lists the bound from the whole code and the index of each cell for which that bound and the one in
@@ -230,7 +283,30 @@ struct Comparison<'a> {
     nearest: Option<NearestCell>,
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
+    fn new(directory: &'a Directory, vector: &'a [f32], limit: f32) -> Self {
+        Self {
+            directory,
+            vector,
+            limit,
+            nearest: None,
+        }
+    }
+
+    /// `candidates` are bounds of scores, and cell indexes. The greatest bound comes first.
+    #[inline(always)]
+    fn compare_cells(&mut self, candidates: &mut [(f32, usize)]) {
+        if !candidates.is_empty() {
+            candidates.select_nth_unstable_by(0, |a, b| b.0.total_cmp(&a.0));
+        }
+        for &(_, index) in &*candidates {
+            prefetch_values(self.directory.get_cell(index).centroid.get_components());
+        }
+        for &(bound, index) in &*candidates {
+            self.compare_cell(bound, index);
+        }
+    }
+
     #[inline(always)]
     fn compare_cell(&mut self, score_bound: f32, index: usize) {
         if score_bound > -0.5 * self.limit {

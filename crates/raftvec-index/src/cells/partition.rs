@@ -25,7 +25,7 @@ use crate::row_source::{RowSource, SearchError};
 /// Which cell an appended row enters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Placement {
-    /// That of the nearest centroid. It compares the row with a short code of every centroid.
+    /// That of the nearest centroid, or in a large table of one about as near. It compares the row with a short code of every centroid.
     Nearest,
     /// One that every search scans, until maintenance moves the row. It takes constant time, for a
     /// replay of the log.

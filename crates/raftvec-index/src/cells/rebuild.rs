@@ -13,7 +13,7 @@ use super::directory::Directory;
 use super::encoding::{Centroid, EncodedRow, FramedRow};
 use super::kernels::vectorize;
 use super::layout::{LANE_COUNT, Layout, MAX_CELL_ROW_COUNT, SPLIT_ROW_COUNT};
-use super::nearest::Neighborhood;
+use super::nearest::{NearestCell, Neighborhood};
 use super::strays::{MAX_STRAY_DISTANCE_SHARE, find_strays};
 use super::writer::{RowBatches, Target, Writer};
 
@@ -27,8 +27,9 @@ const MAX_MOVE_DISTANCE_SHARE: f32 = 0.999;
 const MAX_MOVE_LIMIT_FACTOR: f32 = 9.0;
 /// A cell that is due for a split may have fewer readable rows than that. It is split if it has this many.
 const MIN_BISECTED_ROW_COUNT: usize = SPLIT_ROW_COUNT - 4 * LANE_COUNT;
-/// In a table with this many cells, the rows of a rebuilt cell search only its neighborhood.
-const MIN_NEIGHBORHOOD_CELL_COUNT: usize = 1024;
+/// In a table with this many cells, a new row takes a near cell instead of the nearest, and the rows of a
+/// rebuilt cell search only its neighborhood (journal 1922).
+const MIN_LARGE_CELL_COUNT: usize = 1024;
 
 /// Routes and encodes rows for the cells of one directory.
 #[derive(Clone, Copy)]
@@ -39,14 +40,27 @@ pub(super) struct Router<'a> {
 }
 
 impl Router<'_> {
-    /// Returns the nearest cell other than `excluded_index`, or the overflow cell for an outlier.
+    /// Returns a near cell other than `excluded_index`, or the overflow cell if the row is an outlier of
+    /// the nearest.
     pub fn find_target(self, row: &FramedRow, excluded_index: Option<usize>) -> Target {
-        let directory = self.directory;
-        (directory.find_nearest_cell(self.layout, &row.values, excluded_index, f32::MAX))
-            .filter(|cell| {
-                cell.squared_distance <= directory.get_cell(cell.index).header.outlier_limit
-            })
+        let Self {
+            layout, directory, ..
+        } = self;
+        let accepts_row = |cell: &NearestCell| {
+            cell.squared_distance <= directory.get_cell(cell.index).header.outlier_limit
+        };
+        let near_cell = self
+            .is_table_large()
+            .then(|| directory.find_near_cell(layout, &row.values, excluded_index));
+        let find_nearest_cell =
+            || directory.find_nearest_cell(layout, &row.values, excluded_index, f32::MAX);
+        (near_cell.flatten().filter(accepts_row))
+            .or_else(|| find_nearest_cell().filter(accepts_row))
             .map_or(Target::Overflow, |cell| Target::Routed(cell.index))
+    }
+
+    fn is_table_large(self) -> bool {
+        self.directory.totals.cell_count >= MIN_LARGE_CELL_COUNT
     }
 
     pub fn add_row(self, batches: &mut RowBatches, target: Target, row: &FramedRow) {
@@ -117,8 +131,7 @@ impl<'a> Plan<'a> {
             plan.add_new_cell(rows, &outliers);
         } else if !rows.is_empty() {
             // The rows of an overflow cell have no common neighborhood.
-            let is_large = router.directory.totals.cell_count >= MIN_NEIGHBORHOOD_CELL_COUNT;
-            let neighborhood = (task == Task::Rebuild && is_large)
+            let neighborhood = (task == Task::Rebuild && router.is_table_large())
                 .then(|| Neighborhood::new(router.layout, router.directory, cell_index));
             for cluster in plan.list_clusters(rows) {
                 let members = plan.move_misplaced_rows(rows, cluster, neighborhood.as_ref());

@@ -25,7 +25,7 @@ fn almost_every_row_finds_its_nearest_cell_in_the_table_and_in_a_neighborhood() 
             partition.add_cluster(cell, &rows);
         }
         let directory = CellIndex::from_partition(partition).capture().directory;
-        let (mut table_count, mut neighborhood_count) = (0, 0);
+        let (mut table_count, mut neighborhood_count, mut near_count) = (0, 0, 0);
         for (index, cell) in directory.iter_cells().take(100) {
             let vector = cell.centroid.decode_vector();
             let get_distance = |index| {
@@ -44,6 +44,7 @@ fn almost_every_row_finds_its_nearest_cell_in_the_table_and_in_a_neighborhood() 
             let neighborhood = Neighborhood::new(layout, &directory, index);
             table_count +=
                 is_nearest(directory.find_nearest_cell(layout, &vector, Some(index), f32::MAX));
+            near_count += is_nearest(directory.find_near_cell(layout, &vector, Some(index)));
             neighborhood_count += is_nearest(neighborhood.find_nearest_cell(&vector, f32::MAX));
             assert!(
                 neighborhood
@@ -52,8 +53,8 @@ fn almost_every_row_finds_its_nearest_cell_in_the_table_and_in_a_neighborhood() 
             );
         }
         assert!(
-            table_count >= 90 && neighborhood_count >= 90,
-            "dimension={dimension}: table_count={table_count}, neighborhood_count={neighborhood_count}"
+            table_count >= 90 && neighborhood_count >= 90 && near_count >= 75,
+            "dimension={dimension}: table_count={table_count}, neighborhood_count={neighborhood_count}, near_count={near_count}"
         );
     }
 }
