@@ -8,10 +8,11 @@ use crate::cells::lanes::TINY;
 use crate::cells::layout::Layout;
 use crate::metric::Metric;
 
-/// The error bounds are this many standard deviations wide, plus `EXTRA_BOUND_WIDTH / sqrt(k)`. With a
-/// small k, most results are close to the k-th score.
+/// The error bounds are this many standard deviations wide, plus `EXTRA_BOUND_WIDTH / k^EXTRA_WIDTH_EXPONENT`.
+/// With a small k, most results are close to the k-th score, and similar queries miss the same row.
 const BOUND_WIDTH: f32 = 2.3;
-const EXTRA_BOUND_WIDTH: f32 = 0.6;
+const EXTRA_BOUND_WIDTH: f32 = 1.3;
+const EXTRA_WIDTH_EXPONENT: f32 = 0.75;
 /// With fewer dimensions, the rotated components repeat a few values, whose errors add up. The bounds are
 /// then up to `MAX_BOUND_FACTOR` times as wide.
 const MIN_REGULAR_DIMENSION: f32 = 64.0;
@@ -59,7 +60,7 @@ impl EncodedQuery {
     pub fn new(layout: Layout, frame: &Frame, vector: &[f32], k: usize) -> Option<Self> {
         let (values, conversion) = frame.transform_query(layout, vector)?;
         let factor = (MIN_REGULAR_DIMENSION / layout.unpadded_dimension as f32).sqrt();
-        let bound_width = (BOUND_WIDTH + EXTRA_BOUND_WIDTH / (k as f32).sqrt())
+        let bound_width = (BOUND_WIDTH + EXTRA_BOUND_WIDTH / (k as f32).powf(EXTRA_WIDTH_EXPONENT))
             * factor.clamp(1.0, MAX_BOUND_FACTOR);
         let tables = SignTables::new(&values);
         Some(Self {
