@@ -21,4 +21,16 @@ The second cause applies to any cluster whose radius is under about 1% of its di
 ## Results
 
 `recall_holds_if_the_norms_of_one_table_span_many_orders_of_magnitude` has 10,000 rows and 200 queries for each of five distributions, and failed before.
-I expected the first fix to suffice. It left 0.94 at k = 1. With both, all ten means are 1.000.
+I expected the first fix to suffice. It left 0.94 at k = 1. With both, all ten means are 1.000. The original script on a real node gave 0.754, 0.930 and 0.808 before, and passed
+once, because the cells depend on the timing of maintenance. It now gave 1.000 three times.
+
+On `shard`, 2% of the searches for 10 results scan a second time, 3.5% of those for one, and 0.2% of those for 40 with a filter of 50%.
+
+## A third, statistical miss
+
+After the changes of journal 1921, the recall suite had 0.895 for queries on two axes of `shard_768` at k = 1, with seed 1921 and 20,000 rows, where the earlier code had 0.99 or more.
+I suspected the coarser tables. But over eight other seeds the two builds were alike, with 0.989 or more. These queries lie on a circle, so few rows are the results of them all,
+and one error beyond a bound of 2.9 standard deviations costs a tenth of the recall. I did not identify that row.
+
+The bound is now 3.6 standard deviations at k = 1, 2.69 instead of 2.57 at 5, and about the same from 10 on. That mean became 1.000. Since seed 1921 guided this, the check used seed 1931: the lowest
+of 1,922 means was 0.990, on all 31 kinds of data with 30,000 rows and 100 queries, without a graph. The bounds remain statistical, so such a family of queries can still share a miss.

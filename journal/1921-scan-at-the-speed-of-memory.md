@@ -56,3 +56,49 @@ None was built. The second stage of a prefix is scattered, and so costs twice as
 
 Packing is a cache with a rent-or-buy rule: a table is packed again once searches have read 32 times its size outside the copy. A cold tenant is never packed, and a
 purge or a migration starts without a copy. It takes only spare memory, as a graph does, and returns it when the table has halved.
+
+## Results
+
+CPU time per search in µs, before and after, with AVX-512 and a load of 85 to 100. The line for 90,000 rows has three runs, and the others one.
+
+| Dimensions | Rows | No filter | 50% | 10% | 2% |
+|---|---|---|---|---|---|
+| 128 | 500 | 42; 41 | 60; 63 | 48; 49 | 23; 26 |
+| | 5,000 | 75; 61 | 127; 106 | 116; 90 | 75; 67 |
+| | 20,000 | 214; 129 | 346; 196 | 311; 198 | 185; 158 |
+| | 90,000 | 910, 710, 708; 401, 397, 506 | 1,462, 1,131, 1,015; 577, 641, 703 | 1,048, 856, 1,022; 632, 627, 707 | 505, 472, 672; 339, 393, 399 |
+| 768 | 5,000 | 156; 116 | 229; 209 | 210; 172 | 177; 113 |
+| | 60,000 | 1,039; 436 | 1,236; 672 | 1,060; 580 | 545; 341 |
+
+With AVX2, the unfiltered search of 90,000 rows took 386, 389 and 564 µs in the same runs. At a load of 45, it took 533 and 542 before, and 262 and 253 after. One table that
+stays in L3 gains less: before the last change below, it fell from 250 to 169, or with AVX2, from 218 to 186.
+
+Three real nodes ran `peak` with 500,000 rows and 12 tenants, which scans about 80,000 rows per query, at 900 queries/s. Both builds ran at once on three cores.
+Server CPU per query was 1,341, 1,339 and 1,260 µs before, and 1,002, 1,174 and 976 after, the second while it was profiled. Recall was 0.999 for both. **`peak` was not run at full size.**
+
+| By itself, at 90,000 rows | Without; with |
+|---|---|
+| Touching the pages, without packing | 522, 549, 518, 477; 449, 486, 439, 435 |
+| Packing | 449, 486, 439, 435; 335, 327, 375, 371 |
+| Prefetches into L2, the kernel, no routing and touching the pages, together | 675; 371 |
+| Separate loops, and packed tails | 251, 291, 274; 270, 278, 279. In L3 with AVX2: 222, 227; 179, 194 |
+| Codes in steps of 64, best rows first | 259, 263; 262, 253. With a filter of 50%: 379; 327. At 5,000 rows: 50, 45; 38, 34 |
+
+## What stands in the way
+
+A search of 90,000 rows takes 2.9 ns per row at a load of 45, against 1.2 for reading its sketches. The sketches themselves are at that limit. This profile precedes the steps of 64 codes.
+
+| Share | % | Cause |
+|---|---|---|
+| Sketches | 42 | Memory bandwidth |
+| 395 codes | 18 | A TLB miss for almost each. Their blocks would have to be in huge pages. |
+| Lists of batches, and candidates | 15 | The header of each cell is read twice, and is a TLB miss. |
+| Centroids | 7 | A TLB miss for each |
+| 62 lookups of rows | 6 | Chains of cache misses. They are a fifth of a search of 5,000 rows. |
+
+On the real nodes, the headers and centroids cost as much as the sketches. The packed copy could hold them too, which needs a revision number for each cell. I estimate a quarter of a search for that.
+
+**One pass for several queries was not built.** Queries of the busiest tenants already follow each other within L3's capacity, where the sketches take 70 of 180 µs. Sharing could lower
+that to the arithmetic's 40, and only for the later queries of a batch, which is under 10% of a node.
+
+**Tables of 500 rows did not gain.** Their time is in the lookups and originals of the results.
