@@ -14,7 +14,7 @@ use crate::rows::Location;
 use crate::view::View;
 
 /// Sending this much of the candidates' data costs about as much as a second request for the results'.
-const MAX_CANDIDATE_DATA_BYTES: usize = 64 << 10;
+const MAX_CANDIDATE_DATA_BYTES: usize = 512 << 10;
 
 /// The location of every hit so far. A view has no id map, so finding an id again may scan a segment.
 type Locations = HashMap<ItemId, Location>;

@@ -48,7 +48,7 @@ fn view_outlives_deletes_only_while_it_is_retained() {
 
 #[test]
 fn omitted_data_is_read_from_the_state_that_was_searched() {
-    for (payload_bytes, is_omitted) in [(100, false), (10_000, true)] {
+    for (payload_bytes, is_omitted) in [(100, false), (30_000, true)] {
         let mut replica = Replica::from_config(create_sparse_config());
         replica.write(upsert_items((0..100).map(|id| Item {
             payload: format!(r#"{{"{id}":"{}"}}"#, "x".repeat(payload_bytes)).into(),
