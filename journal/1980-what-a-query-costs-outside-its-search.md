@@ -28,7 +28,7 @@ three, and each stack went to one category. Two equal nodes then differed by 4%.
 | Apply, log, saves | 14–31 | 15 | |
 | **Outside the search** | **300–358** | **135** | |
 
-At 5,000 queries/s a query took 6.9 system calls, 1.2 packets and 1.35 context switches, writes included: 2.6 reads of the thread's CPU clock, 0.8 each of `recv`, `writev` and `epoll_wait`, 0.6 `futex`, and
+Three further runs had 317 to 376 µs outside the search. At 5,000 queries/s a query took 6.9 system calls, 1.2 packets and 1.35 context switches, writes included: 2.6 reads of the thread's CPU clock, 0.8 each of `recv`, `writev` and `epoll_wait`, 0.6 `futex`, and
 0.6 to read memory statistics. The allocator took 16 µs, and the kernel 90.
 
 **The time is spread over dependent loads.** No instruction of the calls' code has over 0.8 µs per query. The dearest ones each follow a load of a pointer, such as that of a descriptor table, a
