@@ -13,6 +13,7 @@ use raftvec_transport::TransportError;
 use tokio::time::sleep;
 
 use crate::NodeId;
+use crate::group::wait_for_value;
 use crate::instance::Instance;
 use crate::protocol::{LONG_POLL_DURATION, RaftRequest};
 use crate::raft::Vote;
@@ -30,24 +31,31 @@ impl Instance {
             self.wait_until_active().await;
             let leader_vote = *self.group.leader_vote.borrow();
             let leader_change = self.group.wait_for_leader_change(leader_vote);
-            match leader_vote.filter(|vote| vote.leader_id.voted_for != self.group.host.node_id) {
-                Some(vote) => tokio::select! {
-                    biased;
-                    () = leader_change => {}
-                    () = self.wait_until_quiescent() => {}
-                    () = self.replace_stopped_leader(vote) => {}
-                },
-                None => leader_change.await,
+            let node_id = self.group.host.node_id;
+            let Some(vote) = leader_vote.filter(|vote| vote.leader_id.voted_for != node_id) else {
+                leader_change.await;
+                continue;
+            };
+            let has_stopped = tokio::select! {
+                biased;
+                () = leader_change => continue,
+                () = self.wait_until_quiescent() => continue,
+                () = self.wait_for_leader_stop(vote) => true,
+                () = self.failure_detector.wait_for_silence() => false,
+            };
+            // A candidate has no leader, and must keep its time slots in case the vote is split.
+            let is_successor =
+                |leader_vote: &Option<Vote>| leader_vote.is_some_and(|new| new != vote);
+            tokio::select! {
+                biased;
+                _ = wait_for_value(&self.group.leader_vote, is_successor) => {}
+                () = self.wait_until_quiescent() => {}
+                () = self.replace_leader(vote, has_stopped) => {}
             }
         }
     }
 
-    async fn replace_stopped_leader(&self, vote: Vote) {
-        let has_stopped = tokio::select! {
-            biased;
-            () = self.wait_for_leader_stop(vote) => true,
-            () = self.failure_detector.wait_for_silence() => false,
-        };
+    async fn replace_leader(&self, vote: Vote, has_stopped: bool) {
         let leader = vote.leader_id.voted_for;
         tracing::debug!(leader, has_stopped, "the leader has stopped or is silent");
         if has_stopped {

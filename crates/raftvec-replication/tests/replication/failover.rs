@@ -46,6 +46,7 @@ struct QueueingHandler {
     inner: Arc<dyn Handler>,
     /// Only requests of this size wait.
     min_request_bytes: usize,
+    delay: Duration,
 }
 
 #[async_trait::async_trait]
@@ -54,9 +55,9 @@ impl Handler for QueueingHandler {
         if request.len() < self.min_request_bytes {
             return self.inner.handle(request).await;
         }
-        let inner = self.inner.clone();
+        let (inner, delay) = (self.inner.clone(), self.delay);
         let task = tokio::spawn(async move {
-            sleep(Duration::from_millis(10)).await;
+            sleep(delay).await;
             inner.handle(request).await
         });
         task.await.unwrap()
@@ -72,6 +73,7 @@ async fn append_that_is_handled_after_the_leaders_exit_does_not_delay_the_electi
         let handler = QueueingHandler {
             inner: cluster.get_host(follower).get_raft_handler(),
             min_request_bytes: COMMAND_BYTES,
+            delay: Duration::from_millis(10),
         };
         (cluster.network).register_handler(&follower.to_string(), Service::Raft, Arc::new(handler));
     }
@@ -84,6 +86,33 @@ async fn append_that_is_handled_after_the_leaders_exit_does_not_delay_the_electi
     cluster.write_commands(1).await;
     let elapsed = started_at.elapsed();
     assert!(elapsed < Duration::from_millis(150), "{elapsed:?}");
+}
+
+/// A delay near the interval between the followers' campaigns makes both candidates at once.
+#[tokio::test(start_paused = true)]
+async fn split_vote_is_repeated_before_the_election_timeout() {
+    for (role_index, delay_ms) in (52..68).map(|index| (1 + index % 2, index / 2)) {
+        let mut cluster = Cluster::start().await;
+        let roles = cluster.get_roles().await;
+        cluster.write_commands(1).await;
+        sleep(Duration::from_millis(50)).await;
+        let handler = QueueingHandler {
+            inner: cluster.get_host(roles[role_index]).get_raft_handler(),
+            min_request_bytes: 0,
+            delay: Duration::from_millis(delay_ms as u64),
+        };
+        let address = roles[role_index].to_string();
+        (cluster.network).register_handler(&address, Service::Raft, Arc::new(handler));
+        cluster.kill_node(roles[0]).await;
+
+        let started_at = Instant::now();
+        cluster.write_commands(1).await;
+        let elapsed = started_at.elapsed();
+        assert!(
+            elapsed < Duration::from_millis(400),
+            "role_index={role_index} delay_ms={delay_ms} elapsed={elapsed:?}"
+        );
+    }
 }
 
 struct HoldingHandler;
