@@ -223,21 +223,19 @@ impl CollectionLoad {
         (count_by_size.max(count_by_nodes).min(max_count)).max(slice_counts.max().unwrap_or(0))
     }
 
-    /// Returns how many more shards the next split needs, to give each slice one of its own.
+    /// Returns how many more shards the due splits need, to give each slice one of its own.
     fn count_missing_shards(&self, sizes: &[f64]) -> usize {
-        let mut tenants = self.tenants.iter();
-        let Some(tenant) =
-            tenants.find(|tenant| self.compute_slice_count(tenant) > tenant.shard_indexes.len())
-        else {
-            return 0;
-        };
+        let (mut other_sizes, mut slice_count) = (sizes.to_vec(), 0);
+        for tenant in &self.tenants {
+            if self.compute_slice_count(tenant) > tenant.shard_indexes.len() {
+                slice_count += self.compute_slice_count(tenant);
+                other_sizes = tenant.subtract_slices(&other_sizes);
+            }
+        }
         let max_size = self.scale_target(MAX_COLOCATED_SHARE);
-        let other_sizes = tenant.subtract_slices(sizes).into_iter();
-        let available_count = other_sizes.filter(|&size| size <= max_size).count();
-        (self
-            .compute_slice_count(tenant)
-            .saturating_sub(available_count))
-        .min(MAX_SHARD_COUNT.saturating_sub(self.shard_count))
+        let available_count = other_sizes.iter().filter(|&&size| size <= max_size).count();
+        (slice_count.saturating_sub(available_count))
+            .min(MAX_SHARD_COUNT.saturating_sub(self.shard_count))
     }
 
     fn sum_shard_sizes(&self) -> Vec<f64> {

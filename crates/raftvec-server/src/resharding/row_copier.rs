@@ -20,9 +20,11 @@ const BATCH_ROW_COUNT: usize = 2_048;
 /// Batches of one source that are being read or written at a time.
 const CONCURRENT_BATCH_COUNT: usize = 2;
 const CONCURRENT_SOURCE_COUNT: usize = 2;
-/// The tenant is frozen after a round with at most this many changed rows, or after the last round.
+/// The tenant is frozen after a round with at most this many changed rows.
 const MAX_FINAL_ROW_COUNT: usize = 1_000;
-const MAX_ROUND_COUNT: usize = 16;
+/// It is also frozen after a round that has more than this share of the previous round's rows. Further
+/// rounds would not shorten the freeze, and each row that is written meanwhile is stored twice.
+const MAX_SHRINKING_RATIO: f64 = 0.75;
 /// Applies while the tenant is not frozen. It covers an election, and a target's link backlog.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
@@ -81,7 +83,8 @@ impl RowCopier {
         } else {
             CONCURRENT_SOURCE_COUNT
         };
-        for _ in 0..MAX_ROUND_COUNT {
+        let mut previous_count = usize::MAX;
+        loop {
             let copies = Vec::from_iter(
                 (self.sources.iter_mut())
                     .map(|(&source, copied)| round.copy_difference(source, copied)),
@@ -90,10 +93,15 @@ impl RowCopier {
                 .buffer_unordered(source_count)
                 .try_collect()
                 .await?;
-            if is_final || counts.iter().sum::<usize>() <= MAX_FINAL_ROW_COUNT {
+            let row_count: usize = counts.iter().sum();
+            let is_shrinking = row_count as f64 <= MAX_SHRINKING_RATIO * previous_count as f64;
+            if is_final || row_count <= MAX_FINAL_ROW_COUNT || !is_shrinking {
                 break;
             }
-            round.is_catch_up = true;
+            // The first round is slower for each row, so only the later ones compare.
+            if std::mem::replace(&mut round.is_catch_up, true) {
+                previous_count = row_count;
+            }
         }
         Ok(round.states.into_inner().into_iter().collect())
     }
