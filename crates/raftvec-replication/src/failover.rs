@@ -115,9 +115,10 @@ impl Instance {
         }
     }
 
-    /// Sends pre-votes in this voter's time slots while the local vote is `initial_vote`, or its
-    /// own candidacy. Voters that detect the failure at different times can still split the vote.
-    /// That aligns their clocks, so the next slots differ again.
+    /// Sends pre-votes in this voter's time slots while the local vote is `initial_vote`, its own
+    /// candidacy, or one that it has refused and then adopted for its term. Voters that detect the
+    /// failure at different times can still split the vote. That aligns their clocks, so the next
+    /// slots differ again.
     async fn campaign_staggered(&self, initial_vote: Option<Vote>, stopped_leader: Option<NodeId>) {
         let mut candidates = self.list_voters();
         candidates.retain(|&voter| Some(voter) != stopped_leader);
@@ -127,11 +128,13 @@ impl Instance {
         sleep(FIRST_CAMPAIGN_DELAY + CAMPAIGN_INTERVAL * rank).await;
         for _ in 0..CAMPAIGN_COUNT {
             let vote = self.log.get_vote();
-            let is_candidate = vote.is_some_and(|vote| {
-                !vote.committed && vote.leader_id.voted_for == self.group.host.node_id
+            let is_undecided = vote.is_some_and(|vote| {
+                !vote.committed
+                    && (vote.leader_id.voted_for == self.group.host.node_id
+                        || *self.refused_vote.lock() == Some(vote))
             });
             // The trigger starts an election even while elections are disabled.
-            if (vote != initial_vote && !is_candidate)
+            if (vote != initial_vote && !is_undecided)
                 || !self.is_confirmed()
                 || self.applier.is_loading()
             {

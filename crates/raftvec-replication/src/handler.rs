@@ -146,7 +146,11 @@ impl Instance {
             } => encode_message(&self.handle_append(source, request, is_pipelined).await?),
             RaftRequest::Vote(request) => {
                 self.check_may_vote(&request)?;
-                encode_message(&self.raft.vote(request).await?)
+                let (vote, response) = (request.vote, self.raft.vote(request).await?);
+                if !response.vote_granted {
+                    *self.refused_vote.lock() = Some(vote);
+                }
+                encode_message(&response)
             }
             RaftRequest::PreVote(request) => {
                 self.check_may_vote(&request)?;

@@ -31,6 +31,8 @@ pub(crate) struct Instance {
     pub rejoin: Mutex<Rejoin<LogPosition>>,
     /// The stored vote when Raft started. A replica never resumes the leadership of this vote.
     pub initial_vote: Option<Vote>,
+    /// The last candidacy for which this replica has refused its vote.
+    pub refused_vote: Mutex<Option<Vote>>,
     pub followers: Arc<Followers>,
     pub failure_detector: Arc<FailureDetector>,
     pub read_rounds: ReadRounds,
@@ -95,6 +97,7 @@ impl Instance {
             inbound_activity: Activity::default(),
             leader_first_index: watch::Sender::new(None),
             snapshot_offer: watch::Sender::new(None),
+            refused_vote: Mutex::default(),
             requested_snapshot_index: AtomicU64::new(0),
             save_history: Arc::default(),
         })

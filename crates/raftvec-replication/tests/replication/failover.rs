@@ -64,28 +64,50 @@ impl Handler for QueueingHandler {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn append_that_is_handled_after_the_leaders_exit_does_not_delay_the_election() {
+/// Kills the leader while its last append waits for `delay` on the followers at `role_indexes`. The
+/// other follower never receives it. Returns the time until a write is acknowledged.
+async fn measure_failover_with_late_append(role_indexes: &[usize], delay: Duration) -> Duration {
     const COMMAND_BYTES: usize = 1_000;
     let mut cluster = Cluster::start().await;
-    let [leader, first, second] = cluster.get_roles().await;
-    for follower in [first, second] {
+    let roles @ [leader, ..] = cluster.get_roles().await;
+    for (index, &follower) in roles.iter().enumerate().skip(1) {
         let handler = QueueingHandler {
             inner: cluster.get_host(follower).get_raft_handler(),
             min_request_bytes: COMMAND_BYTES,
-            delay: Duration::from_millis(10),
+            delay: if role_indexes.contains(&index) {
+                delay
+            } else {
+                Duration::from_hours(1)
+            },
         };
         (cluster.network).register_handler(&follower.to_string(), Service::Raft, Arc::new(handler));
     }
     let replica = cluster.get_replica(leader);
     let proposal = replica.propose(vec![0; COMMAND_BYTES].into(), Duration::from_millis(3));
     assert!(proposal.await.is_err());
+    for &follower in &roles[1..] {
+        let handler = cluster.get_host(follower).get_raft_handler();
+        (cluster.network).register_handler(&follower.to_string(), Service::Raft, handler);
+    }
     cluster.kill_node(leader).await;
 
     let started_at = Instant::now();
     cluster.write_commands(1).await;
-    let elapsed = started_at.elapsed();
-    assert!(elapsed < Duration::from_millis(150), "{elapsed:?}");
+    started_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn append_that_is_handled_after_the_leaders_exit_does_not_delay_the_election() {
+    let mut durations = Vec::new();
+    for role_indexes in [&[1][..], &[2], &[1, 2]] {
+        for delay in (6..20).map(Duration::from_millis) {
+            durations.push(measure_failover_with_late_append(role_indexes, delay).await);
+        }
+    }
+    assert!(
+        durations.iter().all(|duration| duration.as_millis() < 300),
+        "{durations:?}"
+    );
 }
 
 /// A delay near the interval between the followers' campaigns makes both candidates at once.
