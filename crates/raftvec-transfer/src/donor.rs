@@ -23,8 +23,8 @@ const MAX_CONCURRENT_READS: usize = 16;
 /// The rate for each core while queries are late. It takes about 3% of the cores. Thread priorities
 /// alone cannot bound the cost of sending, part of which is the hypervisor's (journal 1700).
 const BUSY_BYTES_PER_CORE_S: u64 = 40_000_000;
-/// The same for copies that replace no missing voter, and so end no overload.
-const OPTIONAL_BUSY_BYTES_PER_CORE_S: u64 = 5_000_000;
+/// The same for copies that replace no missing voter. A read replica ends an overload too.
+const OPTIONAL_BUSY_BYTES_PER_CORE_S: u64 = 20_000_000;
 
 /// Serves the snapshots of a node's repositories. It is the node's handler for
 /// [`raftvec_transport::Service::Transfer`].

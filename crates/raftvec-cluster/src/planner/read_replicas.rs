@@ -277,7 +277,7 @@ impl<'a> ReadReplicaPlanner<'a> {
         } else {
             return None;
         };
-        // Each serving replica is the donor of at most one joining replica.
+        // Copies share the rate of their busy donors. Fewer at a time relieve the shard sooner.
         let observations = self.planner.observations;
         let serving_count = group
             .list_members()
@@ -288,7 +288,7 @@ impl<'a> ReadReplicaPlanner<'a> {
             |&voter: &NodeId| observations.is_live(voter) && !observations.is_serving(group, voter);
         let may_add = self.remaining_addition_count > 0
             && !group.voters.iter().any(is_recovering)
-            && group.list_members().count() < 2 * serving_count
+            && group.list_members().count() < serving_count + (serving_count / 2).max(1)
             && self.planner.can_change_voters(group);
         may_add.then_some(reason)
     }

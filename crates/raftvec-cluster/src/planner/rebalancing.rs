@@ -25,13 +25,11 @@ impl MoveScheduler<'_> {
         {
             return;
         }
-        // A joining read replica is about to change the load of each voter.
-        groups.retain(|group| {
-            group
-                .read_replicas
-                .values()
-                .all(|replica| replica.is_published)
-        });
+        // A joining read replica is about to change the load of several nodes, and needs their time.
+        let mut read_replicas = groups.iter().flat_map(|group| group.read_replicas.values());
+        if read_replicas.any(|replica| !replica.is_published) {
+            return;
+        }
         let mut sources = self.list_costly_voters(&groups);
         sources.sort_by(|left, right| right.0.total_cmp(&left.0));
         for (_, group, source) in sources {

@@ -211,7 +211,7 @@ async fn donors_limit_copies_only_while_queries_are_late_and_optional_ones_most(
     let cases = [
         (false, true, f64::INFINITY),
         (true, false, 40e6),
-        (true, true, 5e6),
+        (true, true, 20e6),
     ];
     for (are_queries_late, is_optional, max_bytes_per_core_s) in cases {
         ARE_QUERIES_LATE.set(are_queries_late);
