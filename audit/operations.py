@@ -86,6 +86,7 @@ class Operator:
         for backup in self.generator.sample(self.backups, min(count, len(self.backups))):
             name = f"backup{backup['backup']}"
             command = [self.binary, "restore", self.cluster.directory / name, "--collection", name]
+            command.append("--revive-all-tenants")
             if not await self.cluster.run_command(*command, self.get_url_option()):
                 self.cluster.record_event("violation", check="restore_failed", detail=name)
                 continue

@@ -134,3 +134,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A graph of {{ $labels.collection }}/{{ $labels.shard }} has recall below 0.95"
+
+      - alert: RaftvecBackupStale
+        expr: min by (collection) (raftvec_backup_age_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest recovery point of {{ $labels.collection }} is over 60 s old"
+
+      - alert: RaftvecBackupExpiryFails
+        expr: max by (collection) (raftvec_backup_expiry_failed) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Expired recovery points of {{ $labels.collection }} stay in the bucket"

@@ -2,9 +2,11 @@
 
 /// Messages that the HTTP API and `raftvec cluster status --json` expose as they are.
 const JSON_MESSAGES: &[&str] = &[
+    "BackupPolicy",
     "ClusterStatus",
     "Collection",
     "CollectionSpec",
+    "ContinuousBackup",
     "GenerationSpec",
     "GroupOutage",
     "MemoryUsage",

@@ -6,6 +6,7 @@
 mod alternatives;
 mod apply_error;
 mod array_conditions;
+mod backup_policy;
 mod candidates;
 mod coverage;
 mod datetime;

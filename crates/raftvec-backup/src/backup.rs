@@ -6,13 +6,15 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use jiff::Timestamp;
 use prost::Message;
 use raftvec_api::Collection;
 use raftvec_snapshot::{Manifest, SnapshotFile};
 use raftvec_store::ShardMetadata;
 
+use crate::bucket::Predecessor;
 use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard};
-use crate::record::{BackupKind, BackupRecord, format_record_name};
+use crate::record::{BackupKind, BackupRecord, ShardFile, format_record_name};
 use crate::replica::{PinnedSnapshot, RemoteReplica};
 use crate::source_selector::SourceSelector;
 use crate::{BackupStore, CONCURRENT_FILE_COUNT, ClusterConnection};
@@ -30,6 +32,20 @@ pub struct BackupReport {
     pub log_indexes: Vec<u64>,
 }
 
+impl BackupReport {
+    pub(crate) fn new(backup_id: String, record: &BackupRecord, copied_bytes: u64) -> Self {
+        let manifests = record.manifests.iter();
+        Self {
+            backup_id,
+            total_bytes: record.get_total_bytes(),
+            copied_bytes,
+            log_indexes: manifests
+                .map(|manifest| manifest.last_applied_index)
+                .collect(),
+        }
+    }
+}
+
 /// Adds a backup of `collection` to `store`. `progress` counts bytes.
 ///
 /// The backup is the state of all shards at one instant during the call. An interruption leaves the
@@ -41,19 +57,26 @@ pub async fn create_backup(
     progress: &ProgressBar,
 ) -> Result<BackupReport> {
     let spec = collection.spec.clone().unwrap_or_default();
-    let newest_id = store.check_addition(collection, BackupKind::Manual).await?;
-    let backup_id = store.create_backup_id(jiff::Timestamp::now(), newest_id.as_deref())?;
+    let newest_id = store
+        .check_addition(&spec.name, &collection.uuid, BackupKind::Manual)
+        .await?;
+    let backup_id = store.create_backup_id(Timestamp::now(), newest_id.as_deref())?;
     let topology = connection.client.refresh_topology().await?;
     store.check_cluster_version(topology.get_cluster_version())?;
     let backup = Backup {
         store,
         progress,
+        predecessor: None,
+        previous_node_ids: &[],
         copied_bytes: AtomicU64::new(0),
     };
     let mut collection = collection.clone();
     // Any topology may be outdated, so the captured states decide whether the capture is complete.
     let manifests = loop {
-        let manifests = backup.copy_collection(connection, &collection).await?;
+        let manifests = backup
+            .copy_collection(connection, &collection)
+            .await?
+            .manifests;
         let shards = store.load_metadata(&manifests).await?;
         let shard_counts = shards.iter().map(ShardMetadata::get_min_shard_count);
         let shard_count = shard_counts.max().unwrap_or(0);
@@ -74,32 +97,38 @@ pub async fn create_backup(
         .storage
         .write_record(&format_record_name(&backup_id), &record, None))
     .await?;
-    Ok(BackupReport {
+    Ok(BackupReport::new(
         backup_id,
-        total_bytes: record.get_total_bytes(),
-        copied_bytes: backup.copied_bytes.into_inner(),
-        log_indexes: Vec::from_iter(
-            record
-                .manifests
-                .iter()
-                .map(|manifest| manifest.last_applied_index),
-        ),
-    })
+        &record,
+        backup.copied_bytes.into_inner(),
+    ))
 }
 
-struct Backup<'a> {
-    store: &'a BackupStore,
-    progress: &'a ProgressBar,
-    copied_bytes: AtomicU64,
+pub(crate) struct Backup<'a> {
+    pub store: &'a BackupStore,
+    pub progress: &'a ProgressBar,
+    /// Its files are reused without a check.
+    pub predecessor: Option<&'a Predecessor>,
+    /// The source of each shard in the previous backup, if it is known.
+    pub previous_node_ids: &'a [u64],
+    pub copied_bytes: AtomicU64,
+}
+
+/// The snapshots of all shards, whose files are stored.
+pub(crate) struct CopiedState {
+    pub manifests: Vec<Manifest>,
+    /// Just after the instant of the snapshots.
+    pub time: Timestamp,
+    pub source_node_ids: Vec<u64>,
 }
 
 impl Backup<'_> {
     /// After a failure all shards are captured again, and the files that were copied are reused.
-    async fn copy_collection(
+    pub async fn copy_collection(
         &self,
         connection: &ClusterConnection,
         collection: &Collection,
-    ) -> Result<Vec<Manifest>> {
+    ) -> Result<CopiedState> {
         let mut shards = Vec::new();
         for (shard_index, placement) in (0..).zip(&collection.shards) {
             let node_ids = placement.node_ids.iter();
@@ -108,7 +137,7 @@ impl Backup<'_> {
             shards.push(try_join_all(replicas).await?);
         }
         let replicas = Vec::from_iter(shards.iter().flatten());
-        let mut selector = SourceSelector::new(&collection.shards);
+        let mut selector = SourceSelector::new(&collection.shards, self.previous_node_ids);
         loop {
             let sources = selector.select_sources()?.into_iter().zip(&shards);
             let sources = Vec::from_iter(sources.map(|(index, candidates)| &candidates[index]));
@@ -126,8 +155,8 @@ impl Backup<'_> {
         &self,
         sources: &[&RemoteReplica],
         replicas: &[&RemoteReplica],
-    ) -> ShardResult<Vec<Manifest>> {
-        let snapshots = capture_shards(sources, replicas).await?;
+    ) -> ShardResult<CopiedState> {
+        let (snapshots, time) = capture_shards(sources, replicas).await?;
         let sizes = snapshots
             .iter()
             .map(|snapshot| snapshot.manifest.get_total_bytes());
@@ -139,7 +168,11 @@ impl Backup<'_> {
             })
             .buffered(self.store.storage.get_concurrent_shard_count())
             .try_collect();
-        manifests.await
+        Ok(CopiedState {
+            manifests: manifests.await?,
+            time,
+            source_node_ids: sources.iter().map(|source| source.node_id).collect(),
+        })
     }
 
     async fn copy_snapshot(
@@ -150,7 +183,14 @@ impl Backup<'_> {
         let files =
             (self.store.storage).open_snapshot(replica.route.shard_index, &snapshot.manifest)?;
         let copy_file = async |SnapshotFile { file, .. }| {
-            if files.store_file(file, replica).await? {
+            let name = ShardFile {
+                shard_index: replica.route.shard_index,
+                file,
+            };
+            let is_stored = self
+                .predecessor
+                .is_some_and(|known| known.files.contains(&name));
+            if !is_stored && files.store_file(file, replica).await? {
                 self.copied_bytes.fetch_add(file.length, Ordering::Relaxed);
             }
             self.progress.inc(file.length);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::future::{join_all, try_join_all};
+use jiff::Timestamp;
 use raftvec_mutation::{Mutation, is_enabled};
 use tokio::time::{Instant, sleep};
 
@@ -32,12 +33,12 @@ pub(crate) fn name_shard<T>(shard_index: usize, result: Result<T>) -> ShardResul
     result.map_err(|error| ShardFailure { shard_index, error })
 }
 
-/// Returns a snapshot from each of `sources`, which has one replica of each shard. `replicas` has
-/// every replica, since any may lead its shard.
+/// Returns a snapshot from each of `sources`, which has one replica of each shard, and a time just
+/// after their instant. `replicas` has every replica, since any may lead its shard.
 pub(crate) async fn capture_shards(
     sources: &[&RemoteReplica],
     replicas: &[&RemoteReplica],
-) -> ShardResult<Vec<PinnedSnapshot>> {
+) -> ShardResult<(Vec<PinnedSnapshot>, Timestamp)> {
     let mut calls = Vec::new();
     // Concurrent backups reserve in the same order, so they cannot deadlock.
     for (shard_index, source) in sources.iter().enumerate() {
@@ -51,12 +52,13 @@ pub(crate) async fn capture_shards(
             // This stands for the time that a shard's copy takes.
             sleep(PAUSE_TIMEOUT).await;
         }
-        return Ok(snapshots);
+        return Ok((snapshots, Timestamp::now()));
     }
     capture_one_instant(&mut calls, replicas).await?;
+    let time = Timestamp::now();
     let saves = calls.into_iter().enumerate();
     let saves = saves.map(async |(index, call)| name_shard(index, call.save_capture().await));
-    try_join_all(saves).await
+    Ok((try_join_all(saves).await?, time))
 }
 
 async fn capture_one_instant(

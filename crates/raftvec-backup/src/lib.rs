@@ -7,6 +7,8 @@
 mod backup;
 mod bucket;
 mod capture;
+mod continuous;
+mod deleted_tenants;
 mod directory;
 pub mod file_stream;
 pub mod messages;
@@ -22,9 +24,11 @@ mod store;
 
 pub use backup::{BackupReport, create_backup};
 pub use bucket::{Bucket, BucketUrl, TRANSFER_MEMORY_BYTES};
+pub use continuous::{Expiry, PointExpiry, PointWriter};
+pub use deleted_tenants::DeletedTenantOptions;
 pub use record::ShardFile;
 pub use replica::ClusterConnection;
-pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use restore::{BackupSelector, RestoreOptions, RestoreReport, restore_backup};
 pub use store::BackupStore;
 
 /// Files of one shard that are copied at a time.

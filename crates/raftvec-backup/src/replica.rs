@@ -108,6 +108,7 @@ impl ClusterConnection {
                 shard_index,
                 ..ShardRoute::default()
             },
+            node_id,
             service: self.connector.get_backup_client(node)?,
             pacer: self.start_pacer(node),
         })
@@ -129,6 +130,7 @@ pub(crate) struct RemoteReplica {
     /// Names the shard and the node in errors.
     pub description: String,
     pub route: ShardRoute,
+    pub node_id: u64,
     service: BackupClient<GrpcChannel>,
     pacer: UploadPacer,
 }

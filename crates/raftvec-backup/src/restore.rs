@@ -13,9 +13,10 @@ use indicatif::ProgressBar;
 use raftvec_api::{
     Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot, check_cluster_version,
 };
-use raftvec_snapshot::{Manifest, SnapshotFile};
+use raftvec_snapshot::{FileRef, Manifest, SnapshotFile};
 use raftvec_store::{ShardMetadata, plan_repairs};
 
+use crate::deleted_tenants::{DeletedTenantOptions, SelectedBackup};
 use crate::messages::{encode_file_id, encode_snapshot};
 use crate::record::BackupRecord;
 use crate::replica::{Damage, RemoteReplica};
@@ -27,11 +28,25 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Attempts to reach a replica that is still being opened, or whose node restarts.
 const MAX_BEGIN_ATTEMPT_COUNT: usize = 150;
 
+/// Which backup [`restore_backup`] restores.
+#[derive(Debug, Default)]
+pub enum BackupSelector {
+    /// The newest.
+    #[default]
+    Newest,
+    /// The record with this name, without its extension.
+    Name(String),
+    /// The newest recovery point at or before this time, and at most 60 s before it.
+    Time(jiff::Timestamp),
+}
+
 /// What [`restore_backup`] changes. An unset field is taken from the backup.
 #[derive(Debug, Default)]
 pub struct RestoreOptions {
-    /// The backup to restore. The default is the newest.
-    pub backup_id: Option<String>,
+    /// The backup to restore.
+    pub backup: BackupSelector,
+    /// What happens to the tenants that have been deleted since.
+    pub deleted_tenants: DeletedTenantOptions,
     /// Name of the new collection.
     pub collection: Option<String>,
     /// Replicas of each shard.
@@ -49,6 +64,8 @@ pub struct RestoreReport {
     pub skipped_file_count: u64,
     /// For each shard, what was changed to make it agree with the others.
     pub repairs: Vec<ShardRepair>,
+    /// The tenants that were left out because they have been deleted since the backup.
+    pub omitted_tenants: Vec<String>,
 }
 
 /// Creates a collection from a backup in `store`, and waits until it serves. `progress` counts
@@ -59,9 +76,10 @@ pub async fn restore_backup(
     options: RestoreOptions,
     progress: &ProgressBar,
 ) -> Result<RestoreReport> {
-    let backup_id = match options.backup_id {
-        Some(backup_id) => backup_id,
-        None => store.find_newest_id().await?,
+    let backup_id = match options.backup {
+        BackupSelector::Newest => store.find_newest_id().await?,
+        BackupSelector::Name(name) => name,
+        BackupSelector::Time(time) => store.find_point(time).await?,
     };
     let record = store.read_record(&backup_id).await?;
     let mut source = record.decode_spec()?;
@@ -84,13 +102,25 @@ pub async fn restore_backup(
     let shard_bytes = (metadata.iter().zip(&record.manifests))
         .map(|(shard, manifest)| shard.estimate_resident_bytes(manifest))
         .collect();
-    let repairs = plan_repairs(&source, metadata, record.is_point_in_time());
+    let backup = SelectedBackup {
+        name: &backup_id,
+        record: &record,
+        shards: &metadata,
+    };
+    let omitted_tenants = (options
+        .deleted_tenants
+        .select_omitted_tenants(connection, store, backup, &topology))
+    .await?;
+    let mut repairs = plan_repairs(&source, metadata, record.is_point_in_time());
+    for repair in &mut repairs {
+        repair.deleted_tenants.clone_from(&omitted_tenants);
+    }
     let spec = CollectionSpec {
         name: options.collection.unwrap_or_else(|| source.name.clone()),
         replication_factor: options
             .replication_factor
             .unwrap_or(source.replication_factor),
-        backup_id: record.qualify_name(&backup_id),
+        backup_id: name_restore(record.qualify_name(&backup_id), &omitted_tenants),
         added_shard_count: (record.manifests.len() as u32).saturating_sub(source.shard_count),
         ..source
     };
@@ -122,7 +152,20 @@ pub async fn restore_backup(
         collection: spec.name,
         skipped_file_count: restore.skipped_file_count.into_inner(),
         repairs: restore.repairs,
+        omitted_tenants,
     })
+}
+
+/// A restore resumes only one with the same name, so that all shards omit the same tenants.
+fn name_restore(backup_name: String, omitted_tenants: &[String]) -> String {
+    if omitted_tenants.is_empty() {
+        return backup_name;
+    }
+    let hash = FileRef::compute(&[omitted_tenants.join("\n").as_bytes()]).hash as u64;
+    format!(
+        "{backup_name} without {} tenants ({hash:016x})",
+        omitted_tenants.len()
+    )
 }
 
 /// Release 0.2.0 could write a backup without the shards that had just been added.

@@ -62,6 +62,7 @@ impl FileIndex {
             return Ok(false);
         };
         for file in record.list_files() {
+            raftvec_priority::yield_if_due();
             let last_use_time = self.last_use_times.entry(file).or_insert(time);
             *last_use_time = time.max(*last_use_time);
         }

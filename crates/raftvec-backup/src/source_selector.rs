@@ -12,15 +12,18 @@ use raftvec_api::ShardPlacement;
 /// node would cost one timeout for each of its shards.
 pub(crate) struct SourceSelector<'a> {
     placements: &'a [ShardPlacement],
+    /// The node of each shard in the previous backup, which is tried first.
+    previous_node_ids: &'a [u64],
     /// For each shard, the node ids that have failed and their errors.
     failures: Vec<Vec<(u64, String)>>,
     failed_node_ids: BTreeSet<u64>,
 }
 
 impl<'a> SourceSelector<'a> {
-    pub fn new(placements: &'a [ShardPlacement]) -> Self {
+    pub fn new(placements: &'a [ShardPlacement], previous_node_ids: &'a [u64]) -> Self {
         Self {
             placements,
+            previous_node_ids,
             failures: vec![Vec::new(); placements.len()],
             failed_node_ids: BTreeSet::new(),
         }
@@ -52,7 +55,12 @@ impl<'a> SourceSelector<'a> {
         let node_ids = self.placements[shard_index].node_ids.iter();
         let (index, _) = (node_ids.enumerate().rev())
             .filter(|(_, node_id)| failures.iter().all(|(failed_id, _)| failed_id != *node_id))
-            .min_by_key(|(_, node_id)| self.failed_node_ids.contains(node_id))?;
+            .min_by_key(|&(_, node_id)| {
+                (
+                    self.failed_node_ids.contains(node_id),
+                    self.previous_node_ids.get(shard_index) != Some(node_id),
+                )
+            })?;
         Some(index)
     }
 }
@@ -67,7 +75,9 @@ mod tests {
             node_ids: node_ids.into(),
             ..ShardPlacement::default()
         });
-        let mut selector = SourceSelector::new(&placements);
+        let selector = SourceSelector::new(&placements, &[2, 4]);
+        assert_eq!(selector.select_sources().unwrap(), [1, 2, 2]);
+        let mut selector = SourceSelector::new(&placements, &[]);
         assert_eq!(selector.select_sources().unwrap(), [2, 2, 2]);
         selector.record_failure(0, "timeout".into());
         assert_eq!(selector.select_sources().unwrap(), [1, 1, 2]);

@@ -8,9 +8,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use raftvec_api::{
-    CLUSTER_VERSION_4, Collection, check_cluster_version, check_min_cluster_version,
+    BackupPolicy, CLUSTER_VERSION_4, check_cluster_version, check_min_cluster_version,
 };
 use raftvec_snapshot::{Error, Manifest};
 use raftvec_store::ShardMetadata;
@@ -19,9 +19,12 @@ use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::record::{
     BackupKind, BackupRecord, RECORD_SUFFIX, find_backup_id, format_backup_id, format_record_name,
-    is_backup_id,
+    is_backup_id, parse_backup_id,
 };
 use crate::storage::Storage;
+
+/// The most by which a recovery point may precede the time that a restore asks for.
+const MAX_POINT_AGE: SignedDuration = SignedDuration::from_secs(60);
 
 /// The backups of one collection.
 pub struct BackupStore {
@@ -85,10 +88,11 @@ impl BackupStore {
         Ok(records)
     }
 
-    /// Checks that a backup of `collection` may be added, and returns the id of the newest one.
+    /// Checks that a backup of a collection may be added, and returns the id of the newest one.
     pub(crate) async fn check_addition(
         &self,
-        collection: &Collection,
+        new_name: &str,
+        collection_uuid: &str,
         kind: BackupKind,
     ) -> Result<Option<String>> {
         let (mut ids, location) = (self.list_backup_ids().await?, &self.storage);
@@ -97,7 +101,6 @@ impl BackupStore {
                 continue;
             };
             let name = record.decode_spec()?.name;
-            let new_name = collection.spec.as_ref().map_or("", |spec| &spec.name);
             ensure!(
                 name == new_name,
                 "{location} holds backups of collection {name:?}; use another directory or prefix for {new_name:?}"
@@ -110,7 +113,7 @@ impl BackupStore {
                 [false, true] => {
                     bail!("{location} holds backups of `raftvec backup`; use another prefix")
                 }
-                [true, true] if record.collection_uuid != collection.uuid => bail!(
+                [true, true] if record.collection_uuid != collection_uuid => bail!(
                     "{location} holds the continuous backup of another collection with the name {name:?}; use another prefix"
                 ),
                 _ => break,
@@ -171,6 +174,40 @@ impl BackupStore {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged { .. })) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Checks that the prefix has no backup that `policy` did not make, and returns the id of the newest point.
+    pub async fn check_policy(&self, policy: &BackupPolicy) -> Result<Option<String>> {
+        (self.check_addition(
+            &policy.collection,
+            &policy.collection_uuid,
+            BackupKind::Continuous,
+        ))
+        .await
+    }
+
+    /// Returns the name of the newest recovery point at or before `time`.
+    pub(crate) async fn find_point(&self, time: Timestamp) -> Result<String> {
+        let (ids, location) = (self.list_backup_ids().await?, &self.storage);
+        let (earlier_ids, later_ids) =
+            ids.split_at(ids.partition_point(|id| parse_backup_id(id) <= Some(time)));
+        let Some(id) = earlier_ids.last() else {
+            let oldest = later_ids
+                .first()
+                .map_or("it has none".into(), |id| format!("the oldest is {id}"));
+            bail!("{location} has no recovery point at or before {time}; {oldest}");
+        };
+        ensure!(
+            self.read_record(id).await?.kind == BackupKind::Continuous,
+            "--to-time needs a continuous backup, but {location} holds backups of `raftvec backup`, \
+             which can have writes from after the times in their ids; select one with --backup-id"
+        );
+        ensure!(
+            parse_backup_id(id).is_some_and(|start| time.duration_since(start) <= MAX_POINT_AGE),
+            "the last recovery point before {time} is {id}, over {} s earlier; select it with --backup-id",
+            MAX_POINT_AGE.as_secs()
+        );
+        Ok(id.clone())
     }
 
     /// Returns the name of the newest backup. It fails if a renamed one cannot be ordered.

@@ -224,6 +224,17 @@ impl Client {
         response.await.map(drop)
     }
 
+    /// Starts, changes or stops a continuous backup.
+    pub async fn configure_backup(
+        &self,
+        request: raftvec_api::ConfigureBackupRequest,
+    ) -> Result<()> {
+        let response = self.change_cluster(request, |mut admin, request| async move {
+            admin.configure_backup(request).await
+        });
+        response.await.map(drop)
+    }
+
     /// Removes a node that holds no replica.
     pub async fn remove_node(&self, request: RemoveNodeRequest) -> Result<RemoveNodeResponse> {
         self.change_cluster(request, |mut admin, request| async move {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use raftvec_api::{Collection, NodeStatus, PendingPurge, PurgeStatus, ReplicaStatus};
+use raftvec_api::{
+    Collection, ContinuousBackup, NodeStatus, PendingPurge, PurgeStatus, ReplicaStatus,
+};
 
 /// A replica that lags has not seen the latest request, so each is compared with the greatest
 /// target of its shard. The replica that acknowledged the request has it whenever it serves.
@@ -49,18 +51,38 @@ pub(crate) fn summarize_purges(nodes: &[NodeStatus], collections: &[Collection])
     // A replica that lags may lack a deletion, but the one that acknowledged it has it.
     let replicas = nodes.iter().flat_map(|node| &node.replicas);
     let target_times = replicas.map(|replica| replica.purge_target_time_s);
-    let time_s = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs();
     PurgeStatus {
         is_complete: pending.is_empty(),
         items_purged_before_time_s: match pending.is_empty() {
-            true => target_times.fold(time_s, u64::min),
+            true => target_times.fold(get_unix_time_s(), u64::min),
             false => 0,
         },
         pending,
+        ..PurgeStatus::default()
     }
+}
+
+/// A point that is captured after a complete purge lacks the purged data, so only earlier ones matter.
+pub(crate) fn add_backup_times(purge: PurgeStatus, backups: &[ContinuousBackup]) -> PurgeStatus {
+    let time_s = get_unix_time_s();
+    let policies = backups.iter().flat_map(|backup| &backup.policy);
+    // One interval passes until the next removal starts, and another is left for its duration.
+    let expiry_times = policies
+        .map(|policy| time_s + policy.retention_s + 2 * policy.get_expiry_interval().as_secs());
+    let purged_times = backups.iter().map(|backup| backup.purged_before_time_s);
+    PurgeStatus {
+        backups_expire_time_s: expiry_times
+            .max()
+            .filter(|_| purge.is_complete)
+            .unwrap_or(0),
+        backups_purged_before_time_s: purged_times.fold(time_s, u64::min),
+        ..purge
+    }
+}
+
+fn get_unix_time_s() -> u64 {
+    let time = SystemTime::UNIX_EPOCH.elapsed();
+    time.unwrap_or_default().as_secs()
 }
 
 fn get_shard(replica: &ReplicaStatus) -> (&str, u32) {

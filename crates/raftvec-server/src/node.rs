@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::backup::bucket_transfers::BucketTransfers;
+use crate::backup::continuous::run_continuous_backups;
 use crate::backup::service::build_backup_routes;
 use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::{add_authentication_layer, add_host_check_layer};
@@ -88,7 +89,7 @@ pub async fn run_node(
     let transport = TcpTransport::new(tcp_config.clone());
     let node = Node::start(
         cluster_config,
-        peer_config,
+        peer_config.clone(),
         transport,
         log_store.clone(),
         config.payloads_on_disk,
@@ -110,6 +111,8 @@ pub async fn run_node(
     tokio::spawn(stop.clone().run_until_cancelled_owned(purges));
     let moves = run_resharding(node.cluster.clone(), node.data_service.router.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(moves));
+    let backups = run_continuous_backups(node.cluster.clone(), peer_config);
+    tokio::spawn(stop.clone().run_until_cancelled_owned(backups));
     let mut servers = node
         .start_servers(listeners, &credentials, tcp_config, &stop)
         .await?;

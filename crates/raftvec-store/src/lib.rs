@@ -40,7 +40,10 @@ mod view;
 mod worker;
 mod write_plan;
 
-pub use backup_restore::{Adoption, ShardMetadata, adopt_snapshot, plan_repairs};
+pub use backup_restore::{
+    Adoption, ShardMetadata, adopt_snapshot, has_tenant_been_emptied, list_stored_tenants,
+    plan_repairs,
+};
 pub use config::ShardConfig;
 pub use raftvec_index::set_default_graph_threshold;
 pub use shard::{RecordedWrites, Shard, ShardStatistics};

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, anyhow};
 use indicatif::HumanBytes;
 use raftvec_api::{Deactivation, ShardRepair};
 use raftvec_backup::{
-    BackupStore, Bucket, BucketUrl, RestoreOptions, create_backup, restore_backup,
+    BackupSelector, BackupStore, Bucket, BucketUrl, DeletedTenantOptions, RestoreOptions,
+    create_backup, restore_backup,
 };
 
 use crate::admin_client::{AdminClient, find_collection};
@@ -35,12 +36,18 @@ pub struct RestoreCommand {
     /// Name of an ID.backup file, without the extension [default: the newest]
     #[arg(long, value_name = "ID")]
     backup_id: Option<String>,
+    /// Restore the newest recovery point of a continuous backup at or before this time, such as
+    /// 2027-01-08T07:15:00Z. The point is at most 60 s earlier
+    #[arg(long, value_name = "TIME", conflicts_with = "backup_id")]
+    to_time: Option<jiff::Timestamp>,
     /// Name of the new collection, which must not exist [default: the original name]
     #[arg(long)]
     collection: Option<String>,
     /// Replicas of each shard [default: the original number]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     replication_factor: Option<u32>,
+    #[command(flatten)]
+    deleted_tenants: DeletedTenantOptions,
     #[command(flatten)]
     client: AdminClient,
 }
@@ -101,7 +108,10 @@ pub async fn run_restore(command: RestoreCommand) -> Result<()> {
         Location::parse(&command.location)?.open_store(BackupStore::open_directory_for_reading)?;
     let connection = command.client.connect_grpc().await?;
     let options = RestoreOptions {
-        backup_id: command.backup_id,
+        backup: (command.backup_id.map(BackupSelector::Name))
+            .or(command.to_time.map(BackupSelector::Time))
+            .unwrap_or_default(),
+        deleted_tenants: command.deleted_tenants,
         collection: command.collection,
         replication_factor: command.replication_factor,
     };
@@ -110,6 +120,11 @@ pub async fn run_restore(command: RestoreCommand) -> Result<()> {
         eprintln!(
             "warning: {} index files of the backup are damaged; the nodes rebuild those indexes",
             report.skipped_file_count
+        );
+    }
+    for name in &report.omitted_tenants {
+        eprintln!(
+            "note: omitted tenant {name:?}, which has been deleted or emptied since the backup"
         );
     }
     for (shard_index, repair) in report.repairs.iter().enumerate() {

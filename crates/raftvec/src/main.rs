@@ -8,6 +8,7 @@ mod backup;
 mod bulk;
 mod certificates;
 mod cluster;
+mod continuous_backup;
 mod demo;
 mod dev;
 mod generation;
@@ -56,6 +57,8 @@ enum Command {
     Export(bulk::ExportCommand),
     /// Add an incremental backup of a collection to a directory or an S3 bucket
     Backup(backup::BackupCommand),
+    /// Make the cluster add a recovery point of a collection to an S3 bucket every few seconds
+    ContinuousBackup(continuous_backup::ContinuousBackupCommand),
     /// Create a collection from a backup
     Restore(backup::RestoreCommand),
     /// Compare a tenant with a restored collection, and undo selected deletions or edits
@@ -97,6 +100,7 @@ async fn run_command() -> anyhow::Result<()> {
         Command::Import(command) => bulk::run_import(command).await,
         Command::Export(command) => bulk::run_export(command).await,
         Command::Backup(command) => backup::run_backup(command).await,
+        Command::ContinuousBackup(command) => continuous_backup::run_command(command).await,
         Command::Restore(command) => backup::run_restore(command).await,
         Command::RestoreItems(command) => bulk::run_item_restore(command).await,
         Command::Certs(options) => certificates::create_credentials(&options),

@@ -62,6 +62,7 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         }
         None => {}
     }
+    sections.extend(crate::continuous_backup::format_backups(status));
     sections.extend((status.warnings.iter()).map(|warning| format!("WARNING: {warning}")));
     sections.extend(crate::quarantine::format_quarantined_tenants(status));
     sections.extend(format_outages(&status.outages));

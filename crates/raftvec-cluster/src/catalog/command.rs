@@ -64,6 +64,7 @@ pub(crate) enum Command {
     ExpireRetryRecords(u64),
     RecordIncarnation(super::IncarnationRecord),
     UpdateAliases(Protobuf<raftvec_api::UpdateAliasesRequest>),
+    ConfigureBackup(Protobuf<raftvec_api::ConfigureBackupRequest>),
 }
 
 impl Command {
@@ -75,6 +76,7 @@ impl Command {
             Self::Keyed(_) | Self::ExpireRetryRecords(_) => CLUSTER_VERSION_3,
             Self::RecordIncarnation(_) => raftvec_api::CLUSTER_VERSION_4,
             Self::UpdateAliases(_) => raftvec_api::CLUSTER_VERSION_4,
+            Self::ConfigureBackup(_) => raftvec_api::CLUSTER_VERSION_4,
             Self::Import(_)
             | Self::RegisterNode { .. }
             | Self::SetDraining { .. }
@@ -148,6 +150,7 @@ impl CatalogState {
             Command::RevokeDemotion { group_id, epoch } => self.revoke_demotion(group_id, epoch)?,
             Command::RecordIncarnation(record) => self.record_incarnation(record)?,
             Command::UpdateAliases(request) => self.update_aliases(request.0)?,
+            Command::ConfigureBackup(request) => self.configure_backup(request.0)?,
             Command::ConfigurePlacement(request) => self.configure_placement(&request.0)?,
             Command::RaiseClusterVersion { version, node_ids } => {
                 if self.nodes.keys().eq(&node_ids) {

@@ -45,6 +45,8 @@ pub(super) struct State {
     pub aliases: BTreeMap<String, String>,
     #[prost(btree_map = "uint64, message", tag = "16")]
     pub incarnations: BTreeMap<u64, Incarnations>,
+    #[prost(btree_map = "string, message", tag = "20")]
+    pub backup_policies: BTreeMap<String, raftvec_api::BackupPolicy>,
 }
 
 #[derive(Clone, PartialEq, Message)]

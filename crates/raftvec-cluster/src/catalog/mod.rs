@@ -1,6 +1,7 @@
 //! The replicated record of nodes, collections and placement.
 
 mod aliases;
+mod backup_policies;
 mod command;
 mod conversions;
 mod demotions;

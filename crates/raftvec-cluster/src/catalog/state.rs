@@ -50,6 +50,8 @@ pub(crate) struct CatalogExtension {
     pub new_shards: BTreeMap<Uuid, Vec<Group>>,
     /// The name of each alias's collection. Empty before cluster version 4.
     pub aliases: BTreeMap<String, String>,
+    /// By URL. Empty before cluster version 4.
+    pub backup_policies: BTreeMap<String, api::BackupPolicy>,
     /// Empty before cluster version 3.
     pub retry_records: super::RetryRecords,
     /// By shard and node, the last incarnation whose poll may have skipped a demoted voter. Empty
@@ -66,6 +68,7 @@ impl CatalogExtension {
             demotion_epochs: BTreeMap::new(),
             new_shards: Default::default(),
             aliases: BTreeMap::new(),
+            backup_policies: BTreeMap::new(),
             retry_records: Default::default(),
             incarnations: BTreeMap::new(),
         }

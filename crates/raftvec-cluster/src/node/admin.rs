@@ -17,7 +17,7 @@ use crate::encoding::Protobuf;
 use crate::leader::list_moves;
 use crate::outages::list_outages;
 use crate::protocol::{COMMIT_TIMEOUT, LeaderRequest, PEER_TIMEOUT};
-use crate::purge_status::summarize_purges;
+use crate::purge_status::{add_backup_times, summarize_purges};
 use crate::retry::{retry_until, wait_until};
 use crate::{ClusterNode, ShardMachine};
 
@@ -62,12 +62,15 @@ impl<S: ShardMachine> ClusterNode<S> {
         );
         let records = state.list_active_collections();
         let collections = Vec::from_iter(records.map(|record| record.to_api()));
+        let backups = super::backups::summarize_backups(&state, &nodes);
+        let purge = summarize_purges(&nodes, &collections);
         Ok(ClusterStatus {
             responder_node_id: None,
             cluster_id: state.cluster_id.to_string(),
             cluster_version: state.extension.cluster_version,
             catalog_leader_node_id: leader.ok(),
-            purge: Some(summarize_purges(&nodes, &collections)),
+            purge: Some(add_backup_times(purge, &backups)),
+            backups,
             outages: list_outages(&state, &nodes),
             warnings: crate::warnings::list_warnings(&state, &nodes),
             nodes,
@@ -295,7 +298,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         Ok(record.collection_uuid)
     }
 
-    async fn execute_command(&self, command: Command) -> Result<Arc<CatalogState>> {
+    pub(super) async fn execute_command(&self, command: Command) -> Result<Arc<CatalogState>> {
         let request_id = self.get_request_id(&*self.get_context().get_state()?);
         let command = KeyedCommand::wrap_command(request_id, None, command);
         self.send_to_leader(LeaderRequest::Execute(command), CHANGE_RETRY_TIMEOUT)

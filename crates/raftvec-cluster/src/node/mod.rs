@@ -1,6 +1,7 @@
 //! Starts and stops a node, and gives access to its replicas.
 
 mod admin;
+mod backups;
 mod force_rejoin;
 mod handler;
 mod keyed_overrides;
@@ -42,6 +43,7 @@ struct SharedState<S> {
     fatal_error: SetOnce<String>,
     cancellation: CancellationToken,
     tasks: TaskTracker,
+    backups: parking_lot::Mutex<Vec<raftvec_api::ContinuousBackup>>,
 }
 
 impl<S> Clone for ClusterNode<S> {
@@ -79,6 +81,7 @@ impl<S: ShardMachine> ClusterNode<S> {
                 fatal_error: SetOnce::new(),
                 cancellation: CancellationToken::new(),
                 tasks: TaskTracker::new(),
+                backups: Default::default(),
             }),
         };
         let shared = node.shared.clone();
@@ -262,6 +265,7 @@ impl<S: ShardMachine> ClusterNode<S> {
             .move_log
             .lock()
             .add_to_status(&mut status);
+        status.backups = self.shared.backups.lock().clone();
         status.is_purging = member.is_purging();
         status
     }

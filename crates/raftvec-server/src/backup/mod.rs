@@ -2,5 +2,6 @@
 
 pub(crate) mod bucket_transfers;
 pub(crate) mod capture;
+pub(crate) mod continuous;
 pub(crate) mod restore_memory;
 pub(crate) mod service;

@@ -46,6 +46,7 @@ pub fn register_load_metrics(registry: &mut Registry, cluster: &ClusterNode) {
         moves,
     );
     register_read_loads(registry, &status);
+    super::backup_metrics::register_backup_metrics(registry, &status.backups);
     register_tenant_moves(registry, cluster);
     register_shard_voters(registry, cluster);
 }

@@ -1,5 +1,6 @@
 //! Prometheus metrics.
 
+pub(crate) mod backup_metrics;
 pub(crate) mod load_metrics;
 pub(crate) mod monitoring_routes;
 pub(crate) mod refusal_metrics;

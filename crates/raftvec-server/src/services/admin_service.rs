@@ -214,6 +214,17 @@ impl Admin for AdminService {
         Ok(api::ConfigurePlacementResponse {}.into())
     }
 
+    async fn configure_backup(
+        &self,
+        request: Request<api::ConfigureBackupRequest>,
+    ) -> GrpcResult<api::ConfigureBackupResponse> {
+        let (cluster, mut request) = self.authorize_change(request)?;
+        let policy = request.policy.get_or_insert_default();
+        policy.url = policy.url.parse::<raftvec_backup::BucketUrl>()?.to_string();
+        cluster.configure_backup(request).await?;
+        Ok(api::ConfigureBackupResponse {}.into())
+    }
+
     async fn remove_node(
         &self,
         request: Request<api::RemoveNodeRequest>,

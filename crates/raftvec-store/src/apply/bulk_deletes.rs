@@ -17,6 +17,24 @@ const ITEMS_PER_DELETED_ITEM: usize = 32;
 /// Deleting this many items one by one takes a few milliseconds.
 const MAX_SINGLY_DELETED_COUNT: usize = 16_384;
 
+impl super::State {
+    /// Deletes all that this shard has of the tenant `name`, under any layout.
+    pub(crate) fn delete_restored_tenant(&mut self, name: &str) {
+        while self.view.get_tenant(name).extension.bulk_write.is_some() {
+            self.continue_bulk_write(name);
+        }
+        let has_record = self.view.tenants.get(name).is_some();
+        for record_name in [name, &crate::tenant::get_staging_name(name)] {
+            if self.view.get_tenant(record_name).item_count > 0 {
+                _ = self.write_items(record_name, |writer| Ok(writer.delete_tenant()));
+            }
+        }
+        if has_record {
+            self.view.mark_tenant_deleted(name);
+        }
+    }
+}
+
 impl ItemWriter<'_> {
     pub fn delete_matches(&mut self, filter: &Filter, plan: Option<&WritePlan>) -> Result<usize> {
         let locations = self.find_matches(filter, plan)?;

@@ -1,5 +1,6 @@
 //! Turns the snapshots of one collection into the first snapshots of another.
 
+mod deleted_tenants;
 mod plan;
 mod write_results;
 
@@ -14,6 +15,7 @@ use raftvec_api::{
 };
 use raftvec_snapshot::{Error, FileHandle, Manifest, Repository, Result, SnapshotContents};
 
+pub use self::deleted_tenants::{has_tenant_been_emptied, list_stored_tenants};
 pub use self::plan::{ShardMetadata, plan_repairs};
 use self::write_results::adopt_results;
 use crate::apply::{State, decode_entries};
@@ -63,6 +65,9 @@ pub fn adopt_snapshot(
         }
     }
     repair_schema(&mut state.view, &adoption.repair);
+    for tenant in &adoption.repair.deleted_tenants {
+        state.delete_restored_tenant(tenant);
+    }
     if adoption.keeps_write_ids {
         adopt_results(&mut state.deduplication, &config.collection_uuid, adoption);
     } else {

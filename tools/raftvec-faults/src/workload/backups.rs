@@ -11,7 +11,8 @@ use indicatif::ProgressBar;
 use raftvec_api::sharding::get_home_shard;
 use raftvec_api::{Describe, ReadRequest};
 use raftvec_backup::{
-    BackupReport, BackupStore, ClusterConnection, RestoreOptions, create_backup, restore_backup,
+    BackupReport, BackupSelector, BackupStore, ClusterConnection, DeletedTenantOptions,
+    RestoreOptions, create_backup, restore_backup,
 };
 use raftvec_client::RequestOptions;
 use raftvec_history::{Backup, Event, Generation, Interval, Lookup, RestoredTenant};
@@ -132,7 +133,11 @@ impl BackupClient {
             return Ok(());
         }
         let options = RestoreOptions {
-            backup_id: Some(report.backup_id.clone()),
+            backup: BackupSelector::Name(report.backup_id.clone()),
+            deleted_tenants: DeletedTenantOptions {
+                revive_all_tenants: true,
+                ..DeletedTenantOptions::default()
+            },
             collection: Some(name.to_owned()),
             replication_factor: None,
         };

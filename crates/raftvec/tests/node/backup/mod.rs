@@ -3,6 +3,7 @@ mod bucket;
 mod concurrent_changes;
 mod connector;
 mod consistency;
+mod continuous;
 mod exports;
 mod items;
 mod old_commands;

@@ -1,0 +1,166 @@
+//! `raftvec continuous-backup`, and the backups' part of `raftvec cluster status`.
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use raftvec_api::{BackupPolicy, ClusterStatus, ConfigureBackupRequest, ContinuousBackup};
+use raftvec_backup::{BackupStore, Bucket, BucketUrl};
+
+use crate::admin_client::{AdminClient, find_collection};
+use crate::output::{format_table, print_line};
+
+#[derive(clap::Args)]
+pub struct ContinuousBackupCommand {
+    #[command(subcommand)]
+    action: Action,
+}
+
+// clap does not parse the URLs, because its error would repeat one that has a secret.
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start a continuous backup, or change its settings
+    Start {
+        /// Name of the collection
+        collection: String,
+        /// s3://BUCKET/PREFIX, for this collection alone
+        location: String,
+        /// Remove the recovery points that are older
+        #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+        retention_s: u64,
+        /// Time between two recovery points
+        #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+        interval_s: u32,
+        #[command(flatten)]
+        client: AdminClient,
+    },
+    /// Stop adding and removing recovery points
+    Stop {
+        /// s3://BUCKET/PREFIX
+        location: String,
+        #[command(flatten)]
+        client: AdminClient,
+    },
+    /// Print the ids of the recovery points, oldest first. This needs no cluster
+    List {
+        /// s3://BUCKET/PREFIX
+        location: String,
+    },
+}
+
+pub async fn run_command(command: ContinuousBackupCommand) -> Result<()> {
+    match command.action {
+        Action::Start {
+            collection,
+            location,
+            retention_s,
+            interval_s,
+            client,
+        } => {
+            let policy = BackupPolicy {
+                url: location,
+                collection,
+                retention_s,
+                interval_s,
+                ..BackupPolicy::default()
+            };
+            start_backup(&client, policy).await
+        }
+        Action::Stop { location, client } => stop_backup(&client, location.parse()?).await,
+        Action::List { location } => {
+            let ids = open_store(&location)?.list_backup_ids().await?;
+            ids.into_iter().try_for_each(print_line)
+        }
+    }
+}
+
+fn open_store(url: &str) -> Result<BackupStore> {
+    Ok(BackupStore::from_bucket(Bucket::open(url.parse()?)?))
+}
+
+async fn start_backup(client: &AdminClient, mut policy: BackupPolicy) -> Result<()> {
+    policy.validate()?;
+    let store = open_store(&policy.url)?;
+    let client = client.connect_grpc().await?.client;
+    policy.collection_uuid = find_collection(&client, &policy.collection).await?.uuid;
+    store.check_policy(&policy).await?;
+    let message = format!(
+        "The cluster backs up collection {:?} to {}. `raftvec cluster status` shows its newest recovery point, or why it has none.",
+        policy.collection, policy.url
+    );
+    let request = ConfigureBackupRequest {
+        policy: Some(policy),
+        stop: false,
+    };
+    client.configure_backup(request).await?;
+    print_line(message)
+}
+
+async fn stop_backup(client: &AdminClient, url: BucketUrl) -> Result<()> {
+    let (client, url) = (client.connect_grpc().await?.client, url.to_string());
+    let backups = client.get_cluster_status().await?.backups;
+    let mut policies = backups.into_iter().flat_map(|backup| backup.policy);
+    let policy = (policies.find(|policy| policy.url == url))
+        .with_context(|| format!("the cluster has no continuous backup in {url}"))?;
+    let request = ConfigureBackupRequest {
+        policy: Some(policy),
+        stop: true,
+    };
+    client.configure_backup(request).await?;
+    print_line(format!(
+        "Stopped. The recovery points in {url} remain: they no longer expire, and no purge covers them."
+    ))
+}
+
+/// Returns a table of the continuous backups, their errors, and when purged data leaves them.
+pub fn format_backups(status: &ClusterStatus) -> Vec<String> {
+    if status.backups.is_empty() {
+        return Vec::new();
+    }
+    let header = [
+        "CONTINUOUS BACKUP",
+        "COLLECTION",
+        "RETENTION",
+        "NEWEST POINT",
+    ];
+    let mut sections = vec![format_table(header, status.backups.iter().map(format_row))];
+    for backup in &status.backups {
+        let url = backup.policy.as_ref().map_or("", |policy| &policy.url);
+        for (action, error) in [
+            ("add a point to", &backup.point_error),
+            ("remove expired points from", &backup.expiry_error),
+        ] {
+            if !error.is_empty() {
+                sections.push(format!("WARNING: cannot {action} {url}: {error}"));
+            }
+        }
+    }
+    if let Some(purge) = status.purge.as_ref().filter(|purge| purge.is_complete) {
+        sections.push(format!(
+            "Purge of backups: the last recovery point with data that the nodes have purged expires by {}. \
+             None holds data that was purged before {}.",
+            format_time(purge.backups_expire_time_s * 1_000),
+            format_time(purge.backups_purged_before_time_s * 1_000)
+        ));
+    }
+    sections
+}
+
+fn format_row(backup: &ContinuousBackup) -> [String; 4] {
+    let policy = backup.policy.clone().unwrap_or_default();
+    let newest_point = match backup.newest_point_time_ms {
+        _ if backup.is_collection_deleted => "the collection is deleted".to_owned(),
+        0 => "none known".to_owned(),
+        time_ms => format_time(time_ms),
+    };
+    [
+        policy.url,
+        policy.collection,
+        format!("{} s", policy.retention_s),
+        newest_point,
+    ]
+}
+
+fn format_time(time_ms: u64) -> String {
+    Timestamp::from_millisecond(time_ms as i64)
+        .unwrap_or_default()
+        .to_string()
+}

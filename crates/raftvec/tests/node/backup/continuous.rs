@@ -1,0 +1,341 @@
+//! Recovery points that the cluster adds to a bucket by itself.
+
+use jiff::Timestamp;
+use raftvec_api::{ClusterStatus, ContinuousBackup};
+use raftvec_harness::{LocalS3, build_http_client};
+
+use super::bucket::{BucketFixture, URL};
+use super::*;
+
+impl BucketFixture {
+    async fn start_backup(&self, retention_s: u64) -> Result<()> {
+        let options = format!("--interval-s 1 --retention-s {retention_s}");
+        self.run_command(&format!("continuous-backup start passages {URL} {options}"))
+            .await
+            .map(drop)
+    }
+
+    async fn get_status(&self) -> Result<ClusterStatus> {
+        Ok(self.cluster.connect()?.get_cluster_status().await?)
+    }
+
+    async fn wait_for_backup(
+        &self,
+        is_expected: impl Fn(&ContinuousBackup) -> bool,
+    ) -> Result<ContinuousBackup> {
+        let check_backup = async || {
+            let backups = self.get_status().await?.backups;
+            ensure!(backups.first().is_some_and(&is_expected), "{backups:?}");
+            Ok(backups[0].clone())
+        };
+        wait_until(TIMEOUT, check_backup).await
+    }
+
+    /// Returns the time of a point whose capture began after the call.
+    async fn wait_for_point(&self) -> Result<Timestamp> {
+        let mut time_ms = Timestamp::now().as_millisecond() as u64;
+        for _ in 0..2 {
+            let backup = self
+                .wait_for_backup(|backup| backup.newest_point_time_ms > time_ms)
+                .await?;
+            time_ms = backup.newest_point_time_ms;
+        }
+        Ok(Timestamp::from_millisecond(time_ms as i64)?)
+    }
+
+    async fn list_tenants(&self, collection: &str) -> Result<Vec<String>> {
+        let mut tenants = read_contents(&self.open_session(collection)?)
+            .await?
+            .0
+            .tenants;
+        tenants.retain(|tenant| tenant.item_count > 0);
+        Ok(tenants.into_iter().map(|tenant| tenant.name).collect())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn points_continue_after_failures_and_a_new_cluster_restores_each_time() -> Result<()> {
+    let mut fixture = BucketFixture::start(2).await?;
+    let session = fixture.open_session("passages")?;
+    let tenant = session.with_tenant("acme");
+    tenant.declare_tenant_shards(2).await?;
+    let start_time = Timestamp::now();
+    fixture.start_backup(3_600).await?;
+    let mut states = Vec::new();
+    for round in 0..3 {
+        let leader_id = fixture.get_status().await?.catalog_leader_node_id;
+        let nodes = fixture
+            .cluster
+            .connect()?
+            .get_topology()
+            .await?
+            .nodes
+            .clone();
+        let name = &nodes
+            .iter()
+            .find(|node| Some(node.id) == leader_id)
+            .unwrap()
+            .name;
+        let index = fixture
+            .cluster
+            .nodes
+            .iter()
+            .position(|node| node.name == *name)
+            .unwrap();
+        if round == 0 {
+            fixture.wait_for_point().await?;
+            let url = format!(
+                "http://{}/metrics",
+                fixture.cluster.nodes[index].http_address
+            );
+            let metrics = build_http_client()?.get(url).send().await?.text().await?;
+            assert!(metrics.contains(r#"raftvec_backup_age_seconds{collection="passages""#));
+            assert!(metrics.contains(r#"raftvec_backup_expiry_failed{collection="passages""#));
+        } else if round == 1 {
+            fixture.server.kill()?;
+            tenant.delete(vec![3.into()]).await?;
+            fixture
+                .wait_for_backup(|backup| !backup.point_error.is_empty())
+                .await?;
+            fixture.server.restart().await?;
+        } else {
+            fixture.cluster.nodes[index].kill()?;
+        }
+        tenant
+            .upsert(create_items(round * 100..round * 100 + 100))
+            .await?;
+        states.push((
+            fixture.wait_for_point().await?,
+            read_contents(&session).await?,
+        ));
+    }
+    fixture
+        .assert_command_fails(
+            &format!("backup passages {URL}"),
+            "holds a continuous backup",
+        )
+        .await;
+    for secret in [LocalS3::ACCESS_KEY_ID, LocalS3::SECRET_ACCESS_KEY] {
+        for node in &fixture.cluster.nodes {
+            assert!(!fs::read_to_string(&node.log_path)?.contains(secret));
+        }
+    }
+
+    fixture.replace_cluster().await?;
+    assert!(
+        fixture
+            .find_objects(LocalS3::SECRET_ACCESS_KEY)
+            .await?
+            .is_empty()
+    );
+    for (index, (time, expected_contents)) in states.iter().enumerate() {
+        fixture
+            .run_command(&format!(
+                "restore {URL} --to-time {time} --collection c{index}"
+            ))
+            .await?;
+        assert!(
+            read_contents(&fixture.open_session(&format!("c{index}"))?).await?
+                == *expected_contents
+        );
+    }
+    for (time, text) in [
+        (start_time, "no recovery point at or before"),
+        (
+            Timestamp::now() + Duration::from_secs(61),
+            "over 60 s earlier",
+        ),
+    ] {
+        fixture
+            .assert_command_fails(&format!("restore {URL} --to-time {time}"), text)
+            .await;
+    }
+    fixture.run_command(&format!("restore {URL}")).await?;
+    let command = format!("continuous-backup start passages {URL}");
+    fixture
+        .assert_command_fails(&command, "continuous backup of another collection")
+        .await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_point_during_moves_to_added_shards_has_each_item_once() -> Result<()> {
+    let fixture = BucketFixture::start(1).await?;
+    let session = fixture.open_session("passages")?;
+    session
+        .with_tenant("moved")
+        .upsert(create_items(0..3_000))
+        .await?;
+    let (_, expected_items) = read_contents(&session).await?;
+    fixture.start_backup(3_600).await?;
+    fixture.wait_for_point().await?;
+    fixture
+        .run_command("reshard add-shards passages --shard-count 3")
+        .await?;
+    let first_count = fixture.list_keys(".backup").await?.len();
+    for shards in ["1,2", "0", "2"].into_iter().cycle() {
+        fixture
+            .run_command(&format!(
+                "reshard move passages --tenant moved --shards {shards}"
+            ))
+            .await?;
+        if fixture.list_keys(".backup").await?.len() >= first_count + 4 {
+            break;
+        }
+    }
+    fixture
+        .run_command(&format!("continuous-backup stop {URL}"))
+        .await?;
+    for key in &fixture.list_keys(".backup").await?[first_count - 1..first_count + 4] {
+        let id = key
+            .trim_start_matches("passages/")
+            .trim_end_matches(".backup");
+        fixture
+            .run_command(&format!("restore {URL} --backup-id {id} --collection copy"))
+            .await?;
+        assert!(
+            read_contents(&fixture.open_session("copy")?).await?.1 == expected_items,
+            "{id}"
+        );
+        fixture.cluster.connect()?.delete_collection("copy").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purged_tenant_and_deleted_collection_leave_the_bucket() -> Result<()> {
+    const SECRET: &str = "text-of-the-deleted-tenant";
+    let fixture = BucketFixture::start(1).await?;
+    let session = fixture.open_session("passages")?;
+    let mut items = create_items(0..50);
+    session.with_tenant("kept").upsert(items.clone()).await?;
+    items[0].payload = format!(r#"{{"text":"{SECRET}"}}"#).into();
+    session.with_tenant("deleted").upsert(items).await?;
+    fixture.start_backup(3_600).await?;
+    fixture.wait_for_point().await?;
+    session.with_tenant("deleted").delete_tenant().await?;
+    let wait_for_purge = async |min_time_s| {
+        let check_purge = async || {
+            let purge = fixture.get_status().await?.purge.unwrap();
+            ensure!(
+                purge.is_complete && purge.backups_purged_before_time_s >= min_time_s,
+                "{purge:?}"
+            );
+            Ok(purge)
+        };
+        wait_until(TIMEOUT, check_purge).await
+    };
+    let purge = wait_for_purge(0).await?;
+    let time_s = Timestamp::now().as_second() as u64;
+    assert!((time_s + 3_600..time_s + 4_000).contains(&purge.backups_expire_time_s));
+    assert!(purge.backups_purged_before_time_s < time_s);
+    assert!(
+        !wait_until(TIMEOUT, || fixture.find_objects(SECRET))
+            .await?
+            .is_empty()
+    );
+
+    fixture.start_backup(2).await?;
+    wait_for_purge(time_s + 1).await?;
+    fixture.start_backup(3_600).await?;
+    assert!(
+        wait_until(TIMEOUT, || fixture.find_objects(SECRET))
+            .await?
+            .is_empty()
+    );
+    fixture.wait_for_point().await?;
+    fixture
+        .run_command(&format!("restore {URL} --collection copy"))
+        .await?;
+    assert_eq!(fixture.list_tenants("copy").await?, ["kept"]);
+
+    fixture.start_backup(2).await?;
+    fixture
+        .cluster
+        .connect()?
+        .delete_collection("passages")
+        .await?;
+    wait_until(TIMEOUT, || async {
+        ensure!(
+            fixture.get_status().await?.backups.is_empty(),
+            "the policy remains"
+        );
+        Ok(())
+    })
+    .await?;
+    let mut keys = fixture.list_keys("").await?;
+    keys.retain(|key| !key.contains("claims"));
+    assert_eq!(keys, Vec::<String>::new());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_revives_a_deleted_tenant_only_on_request() -> Result<()> {
+    let mut fixture = BucketFixture::start(2).await?;
+    let session = fixture.open_session("passages")?;
+    for name in ["deleted", "kept", "moved", "recreated"] {
+        session
+            .with_tenant(name)
+            .upsert(create_items(0..50))
+            .await?;
+    }
+    fixture
+        .run_command("reshard move passages --tenant deleted --shards 0,1")
+        .await?;
+    fixture
+        .run_command(&format!("backup passages {URL}"))
+        .await?;
+    let key = fixture.list_keys(".backup").await?.remove(0);
+    let id = key
+        .trim_start_matches("passages/")
+        .trim_end_matches(".backup");
+    let command = format!("restore {URL} --backup-id {id} --collection");
+    session.with_tenant("deleted").delete_tenant().await?;
+    // Only the live collection knows of this deletion.
+    fixture
+        .assert_command_fails(&format!("{command} a"), r#"starting with ["deleted"]"#)
+        .await;
+
+    session.with_tenant("recreated").delete_tenant().await?;
+    session
+        .with_tenant("recreated")
+        .upsert(create_items(0..1))
+        .await?;
+    fixture
+        .run_command("reshard move passages --tenant moved --shards 0,1")
+        .await?;
+    fixture
+        .run_command(&format!("backup passages {URL}"))
+        .await?;
+    fixture.replace_cluster().await?;
+    fixture
+        .assert_command_fails(&format!("{command} a"), r#"["deleted", "recreated"]"#)
+        .await;
+    for (arguments, expected_names) in [
+        ("a --omit-deleted-tenants", &["kept", "moved"][..]),
+        (
+            "b --omit-deleted-tenants --revive-tenant deleted",
+            &["deleted", "kept", "moved"],
+        ),
+        (
+            "c --revive-all-tenants",
+            &["deleted", "kept", "moved", "recreated"],
+        ),
+    ] {
+        fixture
+            .run_command(&format!("{command} {arguments}"))
+            .await?;
+        assert_eq!(fixture.list_tenants(&arguments[..1]).await?, expected_names);
+    }
+    let check_purge = async || {
+        let status = fixture.get_status().await?;
+        let mut replicas = status.nodes.iter().flat_map(|node| &node.replicas);
+        ensure!(status.purge.as_ref().unwrap().is_complete, "{status:?}");
+        ensure!(
+            replicas.all(|replica| replica.collection != "a" || replica.purged_index > 1 << 40),
+            "{status:?}"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_purge).await
+}
