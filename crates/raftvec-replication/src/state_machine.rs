@@ -86,6 +86,11 @@ pub trait StateMachine: Send + Sync + 'static {
         false
     }
 
+    /// Returns a store that may have files of this group's snapshots. An empty replica asks it first.
+    fn get_file_source(&self) -> Option<std::sync::Arc<dyn raftvec_transfer::FileSource>> {
+        None
+    }
+
     /// Returns recent pairs of a log index and the digest of the state at it, in ascending order.
     fn get_digests(&self) -> Vec<(u64, u64)> {
         Vec::new()

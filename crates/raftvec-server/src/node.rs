@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
+use crate::backup::bucket_source::BucketSources;
 use crate::backup::bucket_transfers::BucketTransfers;
 use crate::backup::continuous::run_continuous_backups;
 use crate::backup::service::build_backup_routes;
@@ -218,6 +219,11 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let peer_address = config.peer_address.clone();
         let peers = GrpcConnector::new(peer_config)?;
+        let bucket_sources = Arc::new(BucketSources {
+            transfers: bucket_transfers.clone(),
+            cluster: Default::default(),
+        });
+        let sources = bucket_sources.clone();
         let resources = NodeResources {
             log_store,
             file_system: Arc::new(OsFileSystem),
@@ -225,14 +231,14 @@ impl Node {
             executor: BlockingExecutor::ThreadPool,
             describe_memory: Arc::new(describe_memory),
             shard_factory: Arc::new(move |collection, shard_index| {
-                Arc::new(ShardMachine::new(
-                    collection,
-                    shard_index,
-                    keeps_payloads_on_disk,
-                ))
+                let mut machine =
+                    ShardMachine::new(collection, shard_index, keeps_payloads_on_disk);
+                machine.find_file_source = sources.create_finder(&collection.uuid, shard_index);
+                Arc::new(machine)
             }),
         };
         let cluster = ClusterNode::start(config, resources)?;
+        bucket_sources.cluster.get_or_init(|| cluster.clone());
         let metrics = Arc::new(RequestMetrics::new());
         let scheduler = Scheduler::new(get_core_count());
         let shards = Arc::new(ShardService::new(

@@ -16,6 +16,7 @@ use crate::block_memory::BlockMemory;
 use crate::download::{MAX_SYNCING_BYTES, download_files};
 use crate::download_queue::DownloadQueue;
 use crate::executor::TrackedExecutor;
+use crate::file_source::{FileSource, SourceLink, fetch_from_source};
 use crate::pacer::Pacer;
 use crate::plan::{OfferCriteria, Offers, plan_files, plan_snapshot};
 use crate::protocol::{DonorClient, OfferRequest, SnapshotId};
@@ -41,6 +42,7 @@ pub struct Fetcher {
     /// The blocks of all downloads, from their first request until they are written.
     pub(crate) block_memory: BlockMemory,
     pacer: Arc<Pacer>,
+    file_source: Option<Arc<dyn FileSource>>,
 }
 
 impl Fetcher {
@@ -58,6 +60,7 @@ impl Fetcher {
             sync_permits: Arc::new(Semaphore::new(MAX_SYNCING_BYTES)),
             block_memory: BlockMemory::default(),
             pacer: Arc::new(Pacer::new(None)),
+            file_source: None,
         }
     }
 
@@ -94,6 +97,12 @@ impl Fetcher {
         self
     }
 
+    /// Makes [`Self::fetch_snapshot`] ask `source` first, unless it resumes a download.
+    pub fn with_file_source(mut self, source: Option<Arc<dyn FileSource>>) -> Self {
+        self.file_source = source;
+        self
+    }
+
     /// Downloads a snapshot at or after `minimum_index` from the addresses in `donors`.
     ///
     /// The result is complete and pinned, but not published. It lacks the derived files that no
@@ -106,6 +115,12 @@ impl Fetcher {
         minimum_index: u64,
         progress: &Progress,
     ) -> Result<Snapshot, TransferError> {
+        if let Some(source) = &self.file_source
+            && repository.get_download().is_none()
+        {
+            self.prefetch_offer(&**source, repository, donors, minimum_index, progress)
+                .await?;
+        }
         let criteria = OfferCriteria {
             minimum_index,
             resumed_snapshot: repository
@@ -124,6 +139,39 @@ impl Fetcher {
                 .await?;
         }
         result
+    }
+
+    /// The offer's lease may expire meanwhile. A later offer has most of the same files.
+    async fn prefetch_offer(
+        &self,
+        source: &dyn FileSource,
+        repository: &Repository,
+        donors: &[String],
+        minimum_index: u64,
+        progress: &Progress,
+    ) -> Result<(), TransferError> {
+        let criteria = OfferCriteria {
+            minimum_index,
+            resumed_snapshot: None,
+            failed_snapshots: BTreeSet::new(),
+        };
+        let mut clients = self.create_clients(repository, donors);
+        let offers = collect_offers(&mut clients, &criteria).await;
+        let (Some(offer), Some(&donor_index)) =
+            (criteria.choose_offer(&offers), offers.keys().next())
+        else {
+            return Err(TransferError::NoSnapshot { minimum_index });
+        };
+        let (target, manifest) = (repository.clone(), offer.manifest.clone());
+        self.executor
+            .run(move || target.begin_download(manifest))
+            .await?;
+        let link = SourceLink {
+            pacer: UploadPacer::start(clients.swap_remove(donor_index)),
+            progress: progress.clone(),
+        };
+        fetch_from_source(source, repository, &offer.manifest, link).await;
+        Ok(())
     }
 
     async fn fetch_best_offer(

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use object_store::{MultipartUpload, ObjectStoreExt, PutPayload};
 use raftvec_api::{Error, ErrorCode, Result};
 use raftvec_snapshot::{BLOCK_BYTES, Block, CHECKSUM_BYTES, FileRef, Repository, TRAILER};
+use raftvec_transfer::SourceLink;
 
 use super::{Bucket, convert_error};
 use crate::messages::{access_repository, run_blocking};
@@ -19,7 +21,7 @@ pub const TRANSFER_MEMORY_BYTES: usize = (PART_BLOCK_COUNT as usize + 4) * BLOCK
 
 impl Bucket {
     /// Returns whether the file's object exists and has the right length.
-    pub(crate) async fn has_file(&self, file: ShardFile) -> Result<bool> {
+    pub async fn has_file(&self, file: ShardFile) -> Result<bool> {
         let object = self.find_object(&file.to_string()).await?;
         Ok(object.is_some_and(|object| object.size == file.file.get_stored_length()))
     }
@@ -50,26 +52,48 @@ impl Bucket {
         Ok(())
     }
 
-    /// Adds `file` to `repository`, and keeps the blocks of an earlier attempt. The error of a
+    /// Adds `file` to `repository`, from the first block that it lacks. The error of a
     /// missing or damaged object has the code `NOT_FOUND`.
-    pub async fn download_file(&self, file: ShardFile, repository: &Repository) -> Result<()> {
+    pub async fn download_file(
+        &self,
+        file: ShardFile,
+        repository: &Repository,
+        link: Option<&SourceLink>,
+    ) -> Result<()> {
         let checksums = self.read_checksums(file).await?;
         let open = access_repository(repository, move |repository| {
             repository.open_partial_file(&file.file)
         });
         let output = Arc::new(open.await?);
-        let missing_indexes = output.list_missing_blocks();
-        for indexes in list_parts(file.file) {
-            if !missing_indexes.iter().any(|index| indexes.contains(index)) {
-                continue;
+        let mut start = output
+            .list_missing_blocks()
+            .first()
+            .copied()
+            .unwrap_or(u64::MAX);
+        while start < file.file.get_block_count() {
+            let get_length = |end| {
+                (file.file.get_block_offset(end) - file.file.get_block_offset(start)) as usize
+            };
+            let mut end = (start + PART_BLOCK_COUNT).min(file.file.get_block_count());
+            let reservation =
+                link.map(|link| link.reserve_bytes(get_length(start + 1)..=get_length(end)));
+            let reservation = OptionFuture::from(reservation).await;
+            while reservation
+                .as_ref()
+                .is_some_and(|known| get_length(end) > known.byte_count())
+            {
+                end -= 1;
             }
-            let blocks = self.read_blocks(file, &checksums, indexes.clone()).await?;
+            let blocks = self.read_blocks(file, &checksums, start..end).await?;
+            drop(reservation);
             let output = output.clone();
             run_blocking(move || {
-                (indexes.zip(blocks))
+                ((start..).zip(blocks))
                     .try_for_each(|(index, block)| output.write_block(index, &block))
             })
             .await?;
+            link.inspect(|link| link.record_bytes(get_length(end) as u64));
+            start = end;
         }
         run_blocking(move || output.finish().map(drop)).await
     }

@@ -29,6 +29,18 @@ impl<S: ShardMachine> ClusterNode<S> {
         }
     }
 
+    /// Returns the URL of a collection's continuous backup, from this node's copy of the catalog.
+    pub fn find_backup_url(&self, collection_uuid: &str) -> Option<String> {
+        let state = self.get_context().get_state().ok()?;
+        let mut policies = state.extension.backup_policies.values();
+        Some(
+            policies
+                .find(|policy| policy.collection_uuid == collection_uuid)?
+                .url
+                .clone(),
+        )
+    }
+
     /// Replaces the `backups` of this node's status.
     pub fn report_backups(&self, backups: Vec<ContinuousBackup>) {
         *self.shared.backups.lock() = backups;

@@ -1,7 +1,8 @@
 //! An S3-compatible server on a loopback address: SeaweedFS, which `scripts/install-s3-server` installs.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
 use std::process::{Child, Command};
 use std::{env, future};
 
@@ -12,17 +13,23 @@ use super::node::reserve_loopback_ip;
 use super::supervisor::Supervisor;
 use crate::{build_http_client, wait_until};
 
-// The server also listens on each port plus 10,000. All are below the ephemeral range.
-const MASTER_PORT: u16 = 12_100;
-const VOLUME_PORT: u16 = 12_101;
-const FILER_PORT: u16 = 12_102;
-const S3_PORT: u16 = 12_103;
+/// The server also listens on each port plus 10,000. All are below the ephemeral range.
+const PORTS: Range<u16> = 12_000..14_000;
+const PORT_COUNT: u16 = 4;
+// These are relative to a server's first port.
+const MASTER_OFFSET: u16 = 0;
+const VOLUME_OFFSET: u16 = 1;
+const FILER_OFFSET: u16 = 2;
+const S3_OFFSET: u16 = 3;
 
 /// Its process and its data are removed when it is dropped or when this process dies.
 pub struct LocalS3 {
     process: Option<Child>,
     supervisor: Supervisor,
     ip_reservation: TcpListener,
+    first_port: u16,
+    /// The server's parts connect through sockets in `/tmp` that are named by their ports alone.
+    _port_reservation: TcpListener,
 }
 
 impl LocalS3 {
@@ -33,9 +40,16 @@ impl LocalS3 {
     /// The secret of that key.
     pub const SECRET_ACCESS_KEY: &str = "test-secret-access-key";
 
-    /// Starts `$RAFTVEC_S3_SERVER`, or else `weed`, and waits until it stores objects.
+    /// Starts `$RAFTVEC_S3_SERVER`, or else `weed`, and waits until it answers. It holds the first
+    /// upload until 15 s after its start.
     pub async fn start() -> Result<Self> {
+        let mut ports = PORTS.step_by(PORT_COUNT.into());
+        let reserve_port =
+            |port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?));
+        let (first_port, reservation) = ports.find_map(reserve_port).context("no port is free")?;
         let mut server = Self {
+            first_port,
+            _port_reservation: reservation,
             process: None,
             supervisor: Supervisor::start(&env::temp_dir())?,
             ip_reservation: reserve_loopback_ip()?,
@@ -49,12 +63,12 @@ impl LocalS3 {
         self.kill()?;
         let process = self.supervisor.spawn_process(self.build_command()?);
         self.process = Some(process.context("install SeaweedFS with scripts/install-s3-server")?);
-        let s3_address = (self.ip_reservation.local_addr()?.ip(), S3_PORT);
-        // The content is too long to be stored in the filer itself, so this needs a volume.
-        wait_until(NODE_TIMEOUT, || {
-            self.write_object("ready", vec![0; 1 << 16])
-        })
-        .await?;
+        let s3_address = (
+            self.ip_reservation.local_addr()?.ip(),
+            self.first_port + S3_OFFSET,
+        );
+        // This creates the bucket.
+        wait_until(NODE_TIMEOUT, || self.write_object("ready", vec![0])).await?;
         let connect =
             || future::ready(std::net::TcpStream::connect(s3_address).map_err(Into::into));
         wait_until(NODE_TIMEOUT, connect).await.map(drop)
@@ -71,7 +85,7 @@ impl LocalS3 {
 
     /// Returns the variables that give a process this server's endpoint and key.
     pub fn list_environment(&self) -> Result<Vec<(String, String)>> {
-        let endpoint = self.get_url(S3_PORT)?;
+        let endpoint = self.get_url(S3_OFFSET)?;
         let variables = [
             // This name takes precedence over the others for an endpoint.
             ("AWS_ENDPOINT_URL_S3", &*endpoint),
@@ -134,12 +148,13 @@ impl LocalS3 {
     fn get_object_url(&self, key: &str) -> Result<String> {
         Ok(format!(
             "{}/buckets/{}/{key}",
-            self.get_url(FILER_PORT)?,
+            self.get_url(FILER_OFFSET)?,
             Self::BUCKET
         ))
     }
 
-    fn get_url(&self, port: u16) -> Result<String> {
+    fn get_url(&self, port_offset: u16) -> Result<String> {
+        let port = self.first_port + port_offset;
         Ok(format!(
             "http://{}:{port}",
             self.ip_reservation.local_addr()?.ip()
@@ -176,10 +191,10 @@ impl LocalS3 {
             // The default consensus library waits for over 10 s before its first election.
             .args(["-master.peers=none", "-master.electionTimeout=100ms"])
             .args(["ip", "ip.bind", "s3.ip.bind"].map(|name| format!("-{name}={ip}")))
-            .arg(format!("-master.port={MASTER_PORT}"))
-            .arg(format!("-volume.port={VOLUME_PORT}"))
-            .arg(format!("-filer.port={FILER_PORT}"))
-            .arg(format!("-s3.port={S3_PORT}"))
+            .arg(format!("-master.port={}", self.first_port + MASTER_OFFSET))
+            .arg(format!("-volume.port={}", self.first_port + VOLUME_OFFSET))
+            .arg(format!("-filer.port={}", self.first_port + FILER_OFFSET))
+            .arg(format!("-s3.port={}", self.first_port + S3_OFFSET))
             .current_dir(directory)
             .stderr(log);
         Ok(command)

@@ -26,6 +26,7 @@ impl Group {
         let fetcher = self
             .create_fetcher()
             .with_optional_copy(is_optional)
+            .with_file_source(self.state_machine.get_file_source().filter(|_| is_empty))
             .with_preloading(is_empty || is_load_deferred);
         let fetch =
             fetcher.fetch_snapshot(repository, &donors, minimum_index, &self.transfer_progress);

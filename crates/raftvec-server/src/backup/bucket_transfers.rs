@@ -39,12 +39,24 @@ impl BucketTransfers {
         transfer: impl FnOnce(Bucket) -> F + Send + 'static,
     ) -> Result<()> {
         let transfers = self.clone();
-        let task = self.runtime.spawn(async move {
-            let bucket = transfers.open_bucket(url)?;
+        let run_with_permit = async move |bucket| {
             let _permit = transfers.permits.acquire().await;
             let _reservation = wait_for_memory(TRANSFER_MEMORY_BYTES).await;
             transfer(bucket).await
-        });
+        };
+        self.run_request(url, run_with_permit).await
+    }
+
+    /// Runs `request`, which moves no data. Dropping the future cancels it.
+    pub async fn run_request<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        url: BucketUrl,
+        request: impl FnOnce(Bucket) -> F + Send + 'static,
+    ) -> Result<T> {
+        let transfers = self.clone();
+        let task = self
+            .runtime
+            .spawn(async move { request(transfers.open_bucket(url)?).await });
         let result = AbortOnDropHandle::new(task).await;
         result.map_err(|_| Error::unavailable("the node is stopping"))?
     }

@@ -1,5 +1,6 @@
 //! Backup and restore on a node.
 
+pub(crate) mod bucket_source;
 pub(crate) mod bucket_transfers;
 pub(crate) mod capture;
 pub(crate) mod continuous;

@@ -264,7 +264,8 @@ impl Backup for BackupService {
             return Ok(BucketFileResponse::default().into());
         };
         let (file, repository) = (decode_shard_file(&shard, file)?, get_repository(&shard)?);
-        let download = async move |bucket: Bucket| bucket.download_file(file, &repository).await;
+        let download =
+            async move |bucket: Bucket| bucket.download_file(file, &repository, None).await;
         let damage = match self.transfers.run_transfer(url, download).await {
             Err(error) if error.code() == ErrorCode::NotFound => Some(error.message),
             result => result.map(|()| None)?,

@@ -13,6 +13,7 @@ mod write_id_change;
 pub(crate) mod write_pacer;
 pub(crate) mod write_pause;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use raftvec_replication::{ApplyError, RecoveryWork, SnapshotWriter, StateMachine
 use raftvec_resources::get_background_thread_count;
 use raftvec_snapshot::{Manifest, Repository};
 use raftvec_store::{RecordedWrites, Shard, ShardConfig};
+use raftvec_transfer::FileSource;
 
 use crate::shard_machine::announced_growth::AnnouncedGrowth;
 use crate::shard_machine::command_scope::get_command_scope;
@@ -50,11 +52,15 @@ const MAX_SAVE_DEFERRAL: Duration = Duration::from_secs(30);
 /// The CPU time of a read outside the store, for its socket, TLS and encoding, on a fast machine.
 const READ_OVERHEAD: Duration = Duration::from_micros(50);
 
+/// Returns a shard's files in its collection's continuous backup, if it has one.
+pub type SourceFinder = Box<dyn Fn() -> Option<Arc<dyn FileSource>> + Send + Sync>;
+
 pub struct ShardMachine {
     pub shard: Shard,
     pub announced_growth: AnnouncedGrowth,
     pub restore_reservation: RestoreReservation,
     pub write_pause: WritePause,
+    pub find_file_source: SourceFinder,
     pub tenant_locks: TenantLocks,
     pub write_pacer: WritePacer,
     /// Identifies the replica to the node's write budget.
@@ -78,6 +84,7 @@ impl ShardMachine {
             announced_growth: AnnouncedGrowth::default(),
             restore_reservation: RestoreReservation::default(),
             write_pause: WritePause::default(),
+            find_file_source: Box::new(|| None),
             tenant_locks: TenantLocks::default(),
             write_pacer: WritePacer::default(),
             write_budget_key: rand::random(),
@@ -100,6 +107,10 @@ impl StateMachine for ShardMachine {
         record_applied_cost(self.write_budget_key, cost);
         self.announced_growth.update_reservations(&self.shard);
         results
+    }
+
+    fn get_file_source(&self) -> Option<Arc<dyn FileSource>> {
+        (self.find_file_source)()
     }
 
     fn observe_command(&self, command: &Bytes) {

@@ -339,3 +339,147 @@ async fn restore_revives_a_deleted_tenant_only_on_request() -> Result<()> {
     };
     wait_until(TIMEOUT, check_purge).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_replica_uses_the_bucket_and_recovers_although_it_is_damaged_or_absent() -> Result<()>
+{
+    const PAYLOAD_BYTES: u64 = 30_000;
+    const ITEM_COUNT: u64 = 100;
+    let mut fixture = BucketFixture::start(1).await?;
+    let session = fixture.open_session("passages")?;
+    let mut items = create_items(0..ITEM_COUNT);
+    for item in &mut items {
+        item.payload = format!(r#"{{"text":"{}"}}"#, "x".repeat(PAYLOAD_BYTES as usize)).into();
+    }
+    session.with_tenant("acme").upsert(items).await?;
+    fixture.start_backup(3_600).await?;
+    for round in 0..3 {
+        if round == 1 {
+            for key in fixture.find_objects("RVECITEM").await? {
+                fixture.flip_bit(&key).await?;
+            }
+        } else if round == 2 {
+            fixture.server.kill()?;
+        }
+        fixture.cluster.nodes[round].kill()?;
+        fs::remove_dir_all(&fixture.cluster.nodes[round].data_directory)?;
+        // Two snapshots trim the log, so that it cannot be replayed instead.
+        for _ in 0..2 {
+            session
+                .with_tenant("small")
+                .upsert(create_items(0..1))
+                .await?;
+            for node in fixture
+                .cluster
+                .nodes
+                .iter()
+                .filter(|node| node.get_pid().is_some())
+            {
+                fixture
+                    .cluster
+                    .connect()?
+                    .save_snapshots(&node.grpc_address.to_string())
+                    .await?;
+            }
+        }
+        if round == 0 {
+            fixture.wait_for_point().await?;
+        }
+        fixture.cluster.start_nodes()?;
+        let node = &fixture.cluster.nodes[round];
+        let get_replica = async || {
+            let replica = node.get_status().await?.replicas.pop().unwrap_or_default();
+            ensure!(
+                replica.phase == "serving" && replica.may_vote,
+                "{replica:?}"
+            );
+            Ok(replica)
+        };
+        let replica = wait_until(TIMEOUT, get_replica).await?;
+        assert_eq!(replica.item_count, ITEM_COUNT + 1);
+        let has_used_bucket = replica.transferred_bytes < ITEM_COUNT * PAYLOAD_BYTES;
+        assert_eq!(has_used_bucket, round == 0, "{replica:?}");
+        assert!(
+            fs::read_to_string(&node.log_path)?.contains("finished fetching files from the backup")
+        );
+        fixture.cluster.wait_until_ready().await?;
+    }
+    assert_eq!(
+        read_contents(&session).await?.1.len() as u64,
+        ITEM_COUNT + 1
+    );
+    Ok(())
+}
+
+/// The runbook's procedure.
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_delete_is_undone_without_losing_a_later_write_or_reviving_a_later_deletion()
+-> Result<()> {
+    let fixture = BucketFixture::start(1).await?;
+    let open_tenant = |name| anyhow::Ok(fixture.open_session(name)?.with_tenant("acme"));
+    let live = open_tenant("passages")?;
+    let edit_item = |id| {
+        let mut items = create_items(id..id + 1);
+        items[0].payload = format!(r#"{{"number":{id},"is_private":true}}"#).into();
+        items
+    };
+    live.upsert(create_items(0..100)).await?;
+    fixture.start_backup(3_600).await?;
+    live.delete(vec![0.into()]).await?;
+    live.upsert(edit_item(1)).await?;
+    let time = fixture.wait_for_point().await?;
+
+    let write_before_mistake = async |session: &Session| {
+        session
+            .upsert([edit_item(2), create_items(100..101)].concat())
+            .await?;
+        session.delete(vec![3.into()]).await
+    };
+    let write_after_mistake = async |session: &Session| {
+        session
+            .upsert([edit_item(4), create_items(101..102)].concat())
+            .await?;
+        session.delete(vec![5.into(), 99.into()]).await
+    };
+    write_before_mistake(&live).await?;
+    live.delete_by_filter(Filter::match_any("number", (0..50_i64).chain([100])))
+        .await?;
+    write_after_mistake(&live).await?;
+
+    fixture
+        .run_command(&format!(
+            "restore {URL} --to-time {time} --collection before"
+        ))
+        .await?;
+    let copy = open_tenant("before")?;
+    write_before_mistake(&copy).await?;
+    write_after_mistake(&copy).await?;
+    let directory = tempfile::tempdir()?;
+    let list = directory.path().join("list.jsonl").display().to_string();
+    let command = "restore-items passages --from before --tenant acme";
+    fixture
+        .run_command(&format!("{command} --list {list}"))
+        .await?;
+    live.delete(vec![6.into()]).await?;
+    fixture
+        .run_command(&format!("{command} --only {list} --undelete"))
+        .await?;
+
+    let expected_items = (0..102).flat_map(|id| match id {
+        0 | 3 | 5 | 6 | 99 => Vec::new(),
+        1 | 2 | 4 => edit_item(id),
+        _ => create_items(id..id + 1),
+    });
+    let summarize = |item: Item| {
+        (
+            item.id,
+            serde_json::from_slice::<serde_json::Value>(&item.payload).unwrap(),
+        )
+    };
+    let (_, items) = read_contents(&fixture.open_session("passages")?).await?;
+    assert_eq!(
+        Vec::from_iter(items.into_iter().map(summarize)),
+        Vec::from_iter(expected_items.map(summarize))
+    );
+    Ok(())
+}
