@@ -146,6 +146,11 @@ impl Backup<'_> {
                 Err(ShardFailure { shard_index, error }) => {
                     let description = &sources[shard_index].description;
                     selector.record_failure(shard_index, format!("{description}: {error:#}"));
+                    // Otherwise each node of a lost rack would cost one timeout.
+                    let node_ids = replicas.iter().map(|replica| replica.node_id).collect();
+                    for node_id in connection.list_silent_nodes(node_ids).await {
+                        selector.avoid_node(node_id);
+                    }
                 }
             }
         }

@@ -79,9 +79,10 @@ impl DeletedTenantOptions {
         if !deleted_names.is_empty() {
             ensure!(
                 self.omit_deleted_tenants,
-                "{} tenants have been deleted or emptied since backup {}, starting with {:?}; pass \
-                 --revive-tenant NAME for each that should return and --omit-deleted-tenants for \
-                 the others, or --revive-all-tenants",
+                "according to the newest backup or to the collection named {:?}, {} tenants have been \
+                 deleted or emptied since backup {}, starting with {:?}; pass --revive-tenant NAME for \
+                 each that should return and --omit-deleted-tenants for the others, or --revive-all-tenants",
+                spec.name,
                 deleted_names.len(),
                 backup.name,
                 &deleted_names[..deleted_names.len().min(MAX_SHOWN_NAME_COUNT)]

@@ -1,10 +1,12 @@
 //! Calls the `Backup` service of one replica.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftvec_api::backup_client::BackupClient;
 use raftvec_api::{
@@ -22,6 +24,7 @@ use crate::messages::{decode_manifest, encode_file_id};
 use crate::paced_call::PacedCall;
 
 const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A client that can also reach the `Backup` service of each node.
@@ -79,6 +82,23 @@ impl ClusterConnection {
         let topology = self.client.get_topology().await?;
         let node = topology.nodes.iter().find(|node| node.id == node_id);
         (node.cloned()).with_context(|| format!("the topology lacks node {node_id}"))
+    }
+
+    /// Lists those of `node_ids` that do not answer a ping.
+    pub(crate) async fn list_silent_nodes(&self, node_ids: BTreeSet<u64>) -> Vec<u64> {
+        let check_node = async |node_id| {
+            let ping = async {
+                anyhow::Ok(
+                    self.probe_connector
+                        .ping(&self.find_node(node_id).await?)
+                        .await?,
+                )
+            };
+            let result = tokio::time::timeout(PING_TIMEOUT, ping).await;
+            (!matches!(result, Ok(Ok(_)))).then_some(node_id)
+        };
+        let results = join_all(node_ids.into_iter().map(&check_node)).await;
+        results.into_iter().flatten().collect()
     }
 
     pub(crate) async fn reserve_restore_memory(

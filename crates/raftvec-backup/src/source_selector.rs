@@ -46,8 +46,13 @@ impl<'a> SourceSelector<'a> {
         if let Some(index) = self.find_source(shard_index) {
             let node_id = self.placements[shard_index].node_ids[index];
             self.failures[shard_index].push((node_id, error));
-            self.failed_node_ids.insert(node_id);
+            self.avoid_node(node_id);
         }
+    }
+
+    /// Makes a node the last choice of all shards.
+    pub fn avoid_node(&mut self, node_id: u64) {
+        self.failed_node_ids.insert(node_id);
     }
 
     fn find_source(&self, shard_index: usize) -> Option<usize> {

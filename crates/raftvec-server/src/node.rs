@@ -25,7 +25,7 @@ use tonic::service::Routes;
 use crate::backup::bucket_source::BucketSources;
 use crate::backup::bucket_transfers::BucketTransfers;
 use crate::backup::continuous::run_continuous_backups;
-use crate::backup::service::build_backup_routes;
+use crate::backup::service::{BackupTransfers, build_backup_routes};
 use crate::ingress::admission::{Protocol, add_admission_layer};
 use crate::ingress::authentication::{add_authentication_layer, add_host_check_layer};
 use crate::ingress::credentials::{Credentials, TlsIdentity};
@@ -94,7 +94,10 @@ pub async fn run_node(
         transport,
         log_store.clone(),
         config.payloads_on_disk,
-        BucketTransfers::new(bulk_runtime.handle.clone()),
+        BackupTransfers {
+            uploads: BucketTransfers::create_for_uploads(),
+            downloads: BucketTransfers::create_for_downloads(bulk_runtime.handle.clone()),
+        },
     )?;
 
     let stop = CancellationToken::new();
@@ -203,7 +206,7 @@ struct Node {
     metrics: Arc<RequestMetrics>,
     data_service: DataService,
     scheduler: Arc<Scheduler>,
-    bucket_transfers: Arc<BucketTransfers>,
+    bucket_transfers: BackupTransfers,
     /// Cancelled once the node is about to stop.
     shutdown_request: CancellationToken,
 }
@@ -215,12 +218,12 @@ impl Node {
         transport: TcpTransport,
         log_store: LogStore,
         keeps_payloads_on_disk: bool,
-        bucket_transfers: Arc<BucketTransfers>,
+        bucket_transfers: BackupTransfers,
     ) -> anyhow::Result<Self> {
         let peer_address = config.peer_address.clone();
         let peers = GrpcConnector::new(peer_config)?;
         let bucket_sources = Arc::new(BucketSources {
-            transfers: bucket_transfers.clone(),
+            transfers: bucket_transfers.downloads.clone(),
             cluster: Default::default(),
         });
         let sources = bucket_sources.clone();

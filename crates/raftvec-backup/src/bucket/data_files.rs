@@ -174,6 +174,8 @@ impl PartReader<'_> {
             });
             blocks.collect::<raftvec_snapshot::Result<Vec<_>>>()
         });
+        // This accounts for the signing and sending of earlier parts.
+        raftvec_priority::yield_if_due();
         let mut chunks = Vec::new();
         for block in read.await? {
             self.footer.extend(block.checksum);

@@ -1,12 +1,14 @@
-//! Runs a node's transfers to and from buckets on its low-priority threads.
+//! Runs a node's transfers to or from buckets on background threads.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use raftvec_api::{Error, Result};
 use raftvec_backup::{Bucket, BucketUrl, TRANSFER_MEMORY_BYTES};
-use tokio::runtime::Handle;
+use raftvec_priority::{ThreadPriority, lower_thread_priority};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,17 +18,29 @@ use crate::ingress::stream_admission::wait_for_memory;
 const CONCURRENT_TRANSFER_COUNT: usize = 4;
 /// Each bucket's client has its own connections and root certificates.
 const MAX_OPEN_BUCKET_COUNT: usize = 16;
+const UPLOAD_THREAD_NAME: &str = "backup-upload";
 
 pub struct BucketTransfers {
-    runtime: Handle,
+    /// `None` until the first upload.
+    runtime: Mutex<Option<Handle>>,
     permits: Semaphore,
     buckets: Mutex<VecDeque<Bucket>>,
 }
 
 impl BucketTransfers {
-    pub fn new(runtime: Handle) -> Arc<Self> {
+    /// Downloads add a replica, so they share `bulk_runtime` with those from peers.
+    pub fn create_for_downloads(bulk_runtime: Handle) -> Arc<Self> {
+        Self::new(Some(bulk_runtime))
+    }
+
+    /// Uploads can wait, so they have their own threads, with the smallest share of a saturated node.
+    pub fn create_for_uploads() -> Arc<Self> {
+        Self::new(None)
+    }
+
+    fn new(runtime: Option<Handle>) -> Arc<Self> {
         Arc::new(Self {
-            runtime,
+            runtime: runtime.into(),
             permits: Semaphore::new(CONCURRENT_TRANSFER_COUNT),
             buckets: Mutex::default(),
         })
@@ -54,11 +68,33 @@ impl BucketTransfers {
         request: impl FnOnce(Bucket) -> F + Send + 'static,
     ) -> Result<T> {
         let transfers = self.clone();
-        let task = self
-            .runtime
-            .spawn(async move { request(transfers.open_bucket(url)?).await });
+        let runtime = (self.get_runtime()).map_err(|error| {
+            Error::unavailable(format!("cannot start the upload thread: {error}"))
+        })?;
+        let task = runtime.spawn(async move { request(transfers.open_bucket(url)?).await });
         let result = AbortOnDropHandle::new(task).await;
         result.map_err(|_| Error::unavailable("the node is stopping"))?
+    }
+
+    fn get_runtime(&self) -> io::Result<Handle> {
+        let mut handle = self.runtime.lock();
+        if let Some(handle) = &*handle {
+            return Ok(handle.clone());
+        }
+        let lower_priority = || lower_thread_priority(ThreadPriority::Lowest);
+        let runtime = Builder::new_current_thread()
+            .thread_name(UPLOAD_THREAD_NAME)
+            .on_thread_start(lower_priority)
+            .enable_all()
+            .build()?;
+        let new_handle = runtime.handle().clone();
+        std::thread::Builder::new()
+            .name(UPLOAD_THREAD_NAME.into())
+            .spawn(move || {
+                lower_priority();
+                runtime.block_on(std::future::pending::<()>());
+            })?;
+        Ok(handle.insert(new_handle).clone())
     }
 
     fn open_bucket(&self, url: BucketUrl) -> Result<Bucket> {

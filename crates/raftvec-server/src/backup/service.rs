@@ -50,11 +50,18 @@ type ChunkStream = BoxStream<'static, tonic::Result<FileChunk>>;
 
 pub struct BackupService {
     cluster: ClusterNode,
-    transfers: Arc<BucketTransfers>,
+    transfers: BackupTransfers,
+}
+
+/// A node's transfers with buckets.
+#[derive(Clone)]
+pub struct BackupTransfers {
+    pub uploads: Arc<BucketTransfers>,
+    pub downloads: Arc<BucketTransfers>,
 }
 
 /// Refuses a caller that is not an administrator before admission reads a message.
-pub fn build_backup_routes(cluster: ClusterNode, transfers: Arc<BucketTransfers>) -> Router {
+pub fn build_backup_routes(cluster: ClusterNode, transfers: BackupTransfers) -> Router {
     let server = BackupServer::new(BackupService { cluster, transfers });
     let routes = Routes::new(server.max_decoding_message_size(MAX_MESSAGE_BYTES));
     let routes = add_admission_layer(add_element_layer(routes.into_axum_router()), Protocol::Grpc);
@@ -250,7 +257,7 @@ impl Backup for BackupService {
         let shard = self.find_serving_shard(require_field("route", route.as_ref())?)?;
         let (file, repository) = (decode_shard_file(&shard, file)?, get_repository(&shard)?);
         let upload = async move |bucket: Bucket| bucket.upload_file(file, &repository).await;
-        self.transfers.run_transfer(url, upload).await?;
+        self.transfers.uploads.run_transfer(url, upload).await?;
         Ok(BucketFileResponse::default().into())
     }
 
@@ -266,7 +273,7 @@ impl Backup for BackupService {
         let (file, repository) = (decode_shard_file(&shard, file)?, get_repository(&shard)?);
         let download =
             async move |bucket: Bucket| bucket.download_file(file, &repository, None).await;
-        let damage = match self.transfers.run_transfer(url, download).await {
+        let damage = match self.transfers.downloads.run_transfer(url, download).await {
             Err(error) if error.code() == ErrorCode::NotFound => Some(error.message),
             result => result.map(|()| None)?,
         };

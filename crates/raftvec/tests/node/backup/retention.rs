@@ -22,7 +22,9 @@ async fn file_that_an_earlier_release_quarantined_is_kept_and_restored() -> Resu
     fixture.run_command("backup passages").await?;
     let id = record_path.file_stem().unwrap().display();
     fixture
-        .run_command(&format!("restore --collection copy --backup-id {id}"))
+        .run_command(&format!(
+            "restore --collection copy --backup-id {id} --revive-all-tenants"
+        ))
         .await?;
     assert!(read_contents(&fixture.open_session("copy")?).await? == expected_contents);
     Ok(())

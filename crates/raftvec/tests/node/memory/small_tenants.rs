@@ -135,7 +135,7 @@ async fn restore_evicts_cached_vectors() -> Result<()> {
     let (cluster, _) = start_nodes(1, &[CACHE_LIMIT_ARGUMENT.into()]).await?;
     upsert_large_vectors(&cluster).await?;
     let arguments = format_arguments(directory.path(), &cluster);
-    let restore = format!("restore {arguments} --collection=b");
+    let restore = format!("restore {arguments} --collection=b --revive-all-tenants");
     wait_until(TIMEOUT, || run_command(&restore)).await?;
     Ok(())
 }
@@ -145,7 +145,7 @@ async fn cached_vectors_leave_the_memory_of_an_interrupted_restore() -> Result<(
     let directory = create_backup().await?;
     let (cluster, _) = start_nodes(1, &[CACHE_LIMIT_ARGUMENT.into()]).await?;
     let arguments = format_arguments(directory.path(), &cluster);
-    let restore = format!("restore {arguments} --collection=b");
+    let restore = format!("restore {arguments} --collection=b --revive-all-tenants");
     let (path, bytes) = find_vector_file(directory.path())?;
     std::fs::write(&path, vec![0; bytes.len()])?;
     assert_command_fails(&restore, "the backup is damaged").await;
