@@ -24,3 +24,9 @@ also finds most tenants that were created again; docs/data.md lists the exceptio
 The states do not tell a deleted tenant from one that a mistaken filter has emptied. A default of omitting them would lose the very data that the user
 wants back, so the restore fails and asks. Omitted tenants are deleted while the shard adopts its snapshot, before any client can read them. The set is
 part of the restore's name, so that a resumed restore cannot omit other tenants on its remaining shards.
+
+## A bug that the test found
+
+Under load, a deleted collection's policy ended while its files were still in the bucket. The likely cause: stopping its job had cancelled a point between
+its claim and its release, the removal spared the claimed files, and that counted as a success. A killed node has the same effect, and the purged time
+would have advanced too. Such a removal now counts as failed, which the test checks with a planted claim, and a stopped job gets 10 s to finish its step.

@@ -5,7 +5,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use jiff::{SignedDuration, Timestamp};
 use prost::Message;
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::backup::Backup;
 use crate::bucket::Predecessor;
 use crate::record::{
-    BackupKind, BackupRecord, find_backup_id, format_record_name, parse_backup_id,
+    BackupKind, BackupRecord, find_backup_id, format_record_name, is_backup_id, parse_backup_id,
 };
 use crate::retention::FileIndex;
 use crate::{BackupReport, BackupStore, ClusterConnection};
@@ -152,24 +152,28 @@ impl PointExpiry {
         let max_count = ids
             .len()
             .saturating_sub(usize::from(!is_collection_deleted));
-        let (expired_ids, kept_ids) = ids.split_at(expired_count.min(max_count));
-        store.remove_records(expired_ids).await?;
+        store
+            .remove_records(&ids[..expired_count.min(max_count)])
+            .await?;
         // Without a record, the files are those of the first point, which is still being uploaded.
         if is_collection_deleted || !ids.is_empty() {
-            store.remove_unused_files(&mut self.index).await?;
+            ensure!(
+                store.remove_unused_files(&mut self.index).await?,
+                "the claim of an unfinished recovery point keeps expired files, for at most 15 minutes"
+            );
         }
-        let renamed_records = store
-            .read_renamed_records(&store.list_record_names().await?)
-            .await?;
+        let names = store.list_record_names().await?;
+        let oldest_id = names.iter().find(|name| is_backup_id(name));
+        let renamed_records = store.read_renamed_records(&names).await?;
         let names = renamed_records
             .iter()
             .map(|(name, _)| name)
-            .chain(kept_ids.first());
+            .chain(oldest_id);
         let times = names.map(|name| find_backup_id(name).and_then(parse_backup_id));
         let start_time = Timestamp::from_second(self.policy.start_time_s as i64)?;
         let oldest_time = times.map(Option::unwrap_or_default).min();
         Ok(Expiry {
-            has_points: !kept_ids.is_empty(),
+            has_points: oldest_id.is_some(),
             oldest_time: oldest_time.unwrap_or(start_time),
         })
     }

@@ -38,7 +38,8 @@ impl BackupStore {
         self.storage.remove_records(names).await
     }
 
-    pub(crate) async fn remove_unused_files(&self, index: &mut FileIndex) -> Result<()> {
+    /// Returns false if an unfinished backup has kept an unused file.
+    pub(crate) async fn remove_unused_files(&self, index: &mut FileIndex) -> Result<bool> {
         let list_used_files = async || index.list_used_files(self).await;
         self.storage.remove_unused_files(list_used_files).await
     }

@@ -81,12 +81,15 @@ impl Storage {
         }
     }
 
+    /// Returns false if an unfinished backup has kept an unused file.
     pub async fn remove_unused_files(
         &self,
         mut list_used_files: impl AsyncFnMut() -> Result<HashSet<ShardFile>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         match self {
-            Self::Directory(directory) => directory.remove_unused_files(&list_used_files().await?),
+            Self::Directory(directory) => directory
+                .remove_unused_files(&list_used_files().await?)
+                .map(|()| true),
             Self::Bucket(bucket) => bucket.remove_unused_files(list_used_files).await,
         }
     }

@@ -109,38 +109,40 @@ impl Bucket {
     }
 
     /// Removes the data files that `list_used_files` omits. Files that are not older than the newest
-    /// record remain, because they may belong to a backup in progress.
+    /// record remain, because they may belong to a backup in progress. Returns false if a claim
+    /// has kept an unused file.
     pub(crate) async fn remove_unused_files(
         &self,
         mut list_used_files: impl AsyncFnMut() -> Result<HashSet<ShardFile>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut files = self.list_old_files().await?;
         let used_files = list_used_files().await?;
         files.retain(|file| !used_files.contains(file));
         if files.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let claim = self.create_claim(REMOVE_SUFFIX, &files).await?;
         // In this order, because a backup stores its record before it releases its claim.
-        let list_kept_files = async {
-            let mut kept_files = self.read_claims(&claim, KEEP_SUFFIX).await?;
-            kept_files.extend(list_used_files().await?);
-            anyhow::Ok(kept_files)
+        let list_claimed_files = async {
+            let claimed_files = self.read_claims(&claim, KEEP_SUFFIX).await?;
+            let used_files = list_used_files().await?;
+            files.retain(|file| !used_files.contains(file));
+            anyhow::Ok(claimed_files)
         };
-        let kept_files = match list_kept_files.await {
-            Ok(kept_files) => kept_files,
+        let claimed_files = match list_claimed_files.await {
+            Ok(claimed_files) => claimed_files,
             Err(error) => {
                 self.release_claim(claim).await;
                 return Err(error);
             }
         };
         // After a failure the claim remains, because the bucket may still execute the request.
-        for batch in Vec::from_iter(files.difference(&kept_files)).chunks(REMOVAL_BATCH_SIZE) {
+        for batch in Vec::from_iter(files.difference(&claimed_files)).chunks(REMOVAL_BATCH_SIZE) {
             claim.check_age()?;
             (self.remove_objects(batch.iter().map(ToString::to_string))).await?;
         }
         self.release_claim(claim).await;
-        Ok(())
+        Ok(files.is_disjoint(&claimed_files))
     }
 
     async fn list_old_files(&self) -> Result<HashSet<ShardFile>> {

@@ -20,6 +20,8 @@ use crate::ClusterNode;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After a failure. It is short, so that one failure leaves no gap of 60 s between two points.
 const POINT_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// A stopped job may finish its step, so that it leaves no claim in the bucket.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// Starts and stops a job for each policy, and publishes the jobs' progress.
@@ -86,7 +88,16 @@ impl Job {
             .build()?;
         let job = self.clone();
         let work = move || {
-            runtime.block_on(job.cancellation.run_until_cancelled(run(&job)));
+            let wait_for_stop = async {
+                job.cancellation.cancelled().await;
+                sleep(STOP_TIMEOUT).await;
+            };
+            runtime.block_on(async {
+                tokio::select! {
+                    () = run(&job) => {}
+                    () = wait_for_stop => {}
+                }
+            });
         };
         std::thread::Builder::new()
             .name(name.into())
@@ -117,7 +128,7 @@ impl Job {
             Err(error) => return self.record_error(Some(error), |status| &mut status.point_error),
         };
         let interval = Duration::from_secs(self.policy.interval_s.into());
-        loop {
+        while !self.cancellation.is_cancelled() {
             let start = Instant::now();
             let result = writer.add_point().await;
             let time = writer.get_newest_time().unwrap_or_default();
@@ -147,7 +158,7 @@ impl Job {
             Ok(store) => PointExpiry::new(store, self.policy.clone()),
             Err(error) => return self.record_error(Some(error), |status| &mut status.expiry_error),
         };
-        loop {
+        while !self.cancellation.is_cancelled() {
             let result = self.remove_points_once(&mut expiry).await;
             let max_delay = if result.is_ok() {
                 Duration::MAX

@@ -235,7 +235,25 @@ async fn purged_tenant_and_deleted_collection_leave_the_bucket() -> Result<()> {
             .is_empty()
     );
 
+    // A node that dies while it completes a point leaves such a claim.
+    let key = wait_until(TIMEOUT, || fixture.find_objects(SECRET))
+        .await?
+        .remove(0);
+    let file = raftvec_snapshot::parse_data_file_name(key.rsplit('/').next().unwrap());
+    let claim_key = "passages/claims/00000000-0000-4000-8000-000000000000.keep";
+    let write_claim = async |files: Vec<(u32, raftvec_snapshot::FileRef)>| {
+        (fixture
+            .server
+            .write_object(claim_key, raftvec_snapshot::encode_record(1, &files)?))
+        .await
+    };
+    write_claim(vec![(0, file.unwrap())]).await?;
     fixture.start_backup(2).await?;
+    let backup = fixture
+        .wait_for_backup(|backup| backup.expiry_error.contains("keeps expired files"))
+        .await?;
+    assert!(backup.purged_before_time_s <= time_s, "{backup:?}");
+    write_claim(Vec::new()).await?;
     wait_for_purge(time_s + 1).await?;
     fixture.start_backup(3_600).await?;
     assert!(
@@ -263,9 +281,7 @@ async fn purged_tenant_and_deleted_collection_leave_the_bucket() -> Result<()> {
         Ok(())
     })
     .await?;
-    let mut keys = fixture.list_keys("").await?;
-    keys.retain(|key| !key.contains("claims"));
-    assert_eq!(keys, Vec::<String>::new());
+    assert_eq!(fixture.list_keys("").await?, [claim_key]);
     Ok(())
 }
 
