@@ -1,7 +1,7 @@
 //! Keeps a restore from reviving a tenant that has been deleted since its backup.
 //!
 //! Two sources know of a later deletion: the newest backup in the same store, and the collection
-//! with the same name in the cluster.
+//! with the same name or alias in the cluster.
 
 use std::collections::BTreeSet;
 
@@ -63,9 +63,10 @@ impl DeletedTenantOptions {
         (remove_by_newest_backup(&mut kept_names, store, &backup).await).with_context(|| {
             format!("cannot read the newest backup, to find the tenants that have been deleted; {SKIP_ADVICE}")
         })?;
+        let live_name = topology.aliases.get(&spec.name).unwrap_or(&spec.name);
         let mut specs = topology.collections.iter().flat_map(|known| &known.spec);
-        if !kept_names.is_empty() && specs.any(|known| known.name == spec.name) {
-            (remove_by_collection(&mut kept_names, connection, &spec.name).await).with_context(
+        if !kept_names.is_empty() && specs.any(|known| known.name == *live_name) {
+            (remove_by_collection(&mut kept_names, connection, live_name).await).with_context(
                 || {
                     format!(
                         "cannot ask collection {:?} which tenants have been deleted; {SKIP_ADVICE}",

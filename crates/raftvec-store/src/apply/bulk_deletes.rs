@@ -30,7 +30,7 @@ impl super::State {
             }
         }
         if has_record {
-            self.view.mark_tenant_deleted(name);
+            self.view.mark_tenant_deleted(name, false);
         }
     }
 }

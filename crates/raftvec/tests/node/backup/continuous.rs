@@ -343,6 +343,26 @@ async fn restore_revives_a_deleted_tenant_only_on_request() -> Result<()> {
             .await?;
         assert_eq!(fixture.list_tenants(&arguments[..1]).await?, expected_names);
     }
+    let change = raftvec_api::AliasChange {
+        alias: "passages".into(),
+        kind: Some(raftvec_api::alias_change::Kind::Collection("c".into())),
+    };
+    let request = raftvec_api::UpdateAliasesRequest {
+        changes: vec![change],
+    };
+    fixture.cluster.connect()?.update_aliases(request).await?;
+    fixture
+        .open_session("c")?
+        .with_tenant("kept")
+        .delete_tenant()
+        .await?;
+    fixture
+        .assert_command_fails(
+            &format!("{command} d"),
+            r#"["deleted", "kept", "recreated"]"#,
+        )
+        .await;
+
     let check_purge = async || {
         let status = fixture.get_status().await?;
         let mut replicas = status.nodes.iter().flat_map(|node| &node.replicas);
