@@ -14,6 +14,7 @@ use super::{Progress, Step};
 use crate::calibration::{
     CALIBRATED_KS, GraphVersion, ProbeCalibration, QueryCalibration, QuerySource,
 };
+use crate::cells::SearchCost;
 use crate::coverage::find_norm_limit;
 use crate::metric::Metric;
 use crate::norm_range::NormRange;
@@ -45,6 +46,20 @@ pub(super) fn get_query_counts(set_size: usize) -> [usize; CALIBRATED_KS.len()] 
         };
         MIN_QUERY_COUNT.max(set_size / divisor)
     })
+}
+
+/// Returns the cost of the alternative to a graph search. Most of a calibration's beams are those of hard
+/// probes, which widen until they cost as much.
+fn estimate_scan_cost(table: &Table, state: &TableState) -> usize {
+    let (context, row_count) = (&table.context, state.get_live_count());
+    if !state.has_complete_cells {
+        return row_count;
+    }
+    let cell_cost = context.cost_model.convert_cell_cost(SearchCost {
+        sketch_count: row_count,
+        ..SearchCost::default()
+    });
+    row_count.min(cell_cost * context.graph_sizes.get_graph_preference())
 }
 
 /// What a series of sets needs next. Its next call gets the results of any `Measure`.
@@ -164,8 +179,8 @@ impl Measurement {
             change_count: state.change_count,
         };
         let (series, max_width) = if source == QuerySource::Probes {
-            let cost_model = table.context.cost_model;
-            let max_width = cost_model.get_break_even_width(state.get_live_count());
+            let scan_cost = estimate_scan_cost(table, state);
+            let max_width = table.context.cost_model.get_break_even_width(scan_cost);
             let edge_check = EdgeCheck::from_unscreened_rows(state);
             let series = ProbeSeries::new(version, max_width, is_loading, edge_check);
             (Series::Probes(series.into()), max_width)
