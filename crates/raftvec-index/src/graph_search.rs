@@ -22,6 +22,10 @@ use crate::table_state::{Counters, SearchState};
 const RANK_TOLERANCE_DIVISOR: usize = 4;
 /// A graph search is abandoned once it costs this many times as much as a scan of the matches.
 const MAX_COST_IN_SCANS: usize = 2;
+/// An audited beam is *truncated* at the greater of two widths: this many times the calibrated mean, and that
+/// of a beam which costs a scan, divided by the next number (journal 1901).
+const TRUNCATED_TO_MEAN_WIDTH_RATIO: f32 = 2.0;
+const BREAK_EVEN_TO_TRUNCATED_WIDTH_RATIO: f32 = 4.0;
 /// A query with a greater distance ratio scans. It is outside tight clusters, such as near duplicates,
 /// whose edges lead to few other clusters (journal 205).
 const MAX_DISTANCE_RATIO: f32 = 10.0;
@@ -57,6 +61,8 @@ pub(crate) struct RecordSearch<'a, R> {
     pub is_audited: bool,
     /// The audit's decision, once a beam has reached the calibrated margin.
     pub plan: Option<SearchPlan>,
+    /// Whether the beam has stopped short of its calibrated margin.
+    is_truncated: bool,
     /// The work done so far, in the planner's unit.
     pub cost: usize,
 }
@@ -91,6 +97,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             scan_cost: None,
             is_audited: false,
             plan: None,
+            is_truncated: false,
             cost: 0,
         }
     }
@@ -236,7 +243,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         let max_width = max_width.min(effort.max_width);
         let is_dot = self.table.context.config.metric == Metric::Dot;
         let mut margin = effort.margin;
-        let mut is_complete = search.expand_margin(effort.rank, margin, max_width);
+        let mut is_complete = self.expand_margin(search, effort, margin, max_width);
         while is_complete {
             // A wider beam may find a nearer cluster, so each expansion is followed by this check.
             if search.reassess_tail(effort.rank, effort.tail_limits) {
@@ -248,7 +255,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             {
                 break;
             }
-            is_complete = search.expand_margin(effort.rank, margin, max_width);
+            is_complete = self.expand_margin(search, effort, margin, max_width);
         }
         let min_width = rank + rank / RANK_TOLERANCE_DIVISOR;
         if is_complete && search.get_width() < min_width {
@@ -259,6 +266,36 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         is_complete.then_some(effort.rank)
     }
 
+    /// Like [`BeamSearch::expand_margin`]. The margins of distant queries suffice for the hardest kind of probe,
+    /// and often cost more than a scan. Their beams are truncated, and audits verify that on the real queries.
+    fn expand_margin(
+        &mut self,
+        search: &mut BeamSearch,
+        effort: SearchEffort,
+        margin: f32,
+        max_width: usize,
+    ) -> bool {
+        let margin_factor = self.plan.map_or(1.0, |plan| plan.margin_factor);
+        let break_even_width = self.cost_model.get_break_even_width(self.get_scan_cost()) as f32;
+        // The mean width already grows with the factor.
+        let width = f32::max(
+            TRUNCATED_TO_MEAN_WIDTH_RATIO * effort.mean_width,
+            margin_factor.powi(2) * break_even_width / BREAK_EVEN_TO_TRUNCATED_WIDTH_RATIO,
+        ) as usize;
+        if !self.is_audited || width >= max_width {
+            return search.expand_margin(effort.rank, margin, max_width);
+        }
+        if !self.is_truncated && search.expand_margin(effort.rank, margin, width) {
+            return true;
+        }
+        if !self.is_truncated && search.count_distinct() <= width {
+            return false;
+        }
+        self.is_truncated = true;
+        search.expand_beam(width);
+        !search.has_excess_copies()
+    }
+
     /// Returns `None` if the beam has fewer than `effective_k` matches.
     fn classify_query(&self, search: &mut BeamSearch) -> Option<AuditClass> {
         let last_index = (search.iter_match_indexes(|slot| self.filter.accepts_slot(slot)))
@@ -266,6 +303,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         Some(AuditClass::new(
             self.effective_k,
             self.filter.estimate_rows_per_match() != Some(1),
+            self.is_truncated,
             search.compute_tail_distance(last_index + 1),
         ))
     }

@@ -20,20 +20,23 @@ use crate::metric::{Metric, Neighbor};
 const PERMITTED_MISS_SHARE: f32 = 0.04;
 /// A new class has urgent audits until about 20 of them have found no miss.
 const INITIAL_DEFICIT: f32 = 1.25;
+/// A new class of truncated beams scans until about 12 audits have found none.
+const INITIAL_TRUNCATED_DEFICIT: f32 = 3.0;
 /// Above this deficit, audits are urgent.
 const MAX_ROUTINE_DEFICIT: f32 = 0.5;
 /// Above this deficit, the class scans.
 const MAX_TRUSTED_DEFICIT: f32 = 2.5;
-/// The graph answers again after at least 100 audits. With fewer, chance would often readmit a class that fails.
+/// From here, the graph answers again after at least 100 audits. With fewer, chance would often readmit a class that fails.
 const MAX_DEFICIT: f32 = 6.5;
-/// A class that scans searches the graph too for one query in this many.
+/// A class that scans also searches the graph for each query, or above this deficit for one in the next number.
+const MAX_FULLY_AUDITED_DEFICIT: f32 = 5.5;
 const UNTRUSTED_AUDIT_INTERVAL: u32 = 4;
 /// The margin is steered to miss at most this share, so that the deficit stays low wherever a margin suffices.
 const TARGET_MISS_SHARE: f32 = 0.025;
-/// The change of the margin's exponent per missed share above the target.
-const MARGIN_GAIN: f32 = 0.25;
+/// The change of the margin's exponent per missed share above the target. The margin thus rises before the class scans.
+const MARGIN_GAIN: f32 = 0.4;
 /// The margin is multiplied by 2 to the power of the exponent if that is positive. The negative range absorbs noise.
-const MIN_MARGIN_EXPONENT: f32 = -0.5;
+const MIN_MARGIN_EXPONENT: f32 = -0.6;
 const MAX_MARGIN_EXPONENT: f32 = 1.0;
 /// Routine audits that take longer are too rare to affect the p99 of a class's latency.
 const SLOW_SCAN_TIME: Duration = Duration::from_millis(20);
@@ -45,16 +48,19 @@ const DISTANCE_CLASSES_PER_OCTAVE: f32 = 4.0;
 pub(crate) struct AuditClass {
     k_class: u8,
     is_filtered: bool,
+    /// Whether the beam stopped short of its margin, so that the calibration does not cover it.
+    is_truncated: bool,
     /// A search that has missed a whole cluster, or the one near row, ends with more distant results.
     distance_class: i16,
 }
 
 impl AuditClass {
     /// `distance` is that of the graph's last result whose recall is promised.
-    pub fn new(effective_k: usize, is_filtered: bool, distance: f32) -> Self {
+    pub fn new(effective_k: usize, is_filtered: bool, is_truncated: bool, distance: f32) -> Self {
         Self {
             k_class: effective_k.ilog2().div_ceil(2) as u8,
             is_filtered,
+            is_truncated,
             distance_class: (DISTANCE_CLASSES_PER_OCTAVE * distance.log2()).floor() as i16,
         }
     }
@@ -67,11 +73,14 @@ struct ClassState {
     unaudited_count: u32,
 }
 
-impl Default for ClassState {
-    fn default() -> Self {
+impl ClassState {
+    fn new(class: &AuditClass) -> Self {
         Self {
-            deficit: INITIAL_DEFICIT,
-            margin_exponent: MIN_MARGIN_EXPONENT,
+            deficit: match class.is_truncated {
+                true => INITIAL_TRUNCATED_DEFICIT,
+                false => INITIAL_DEFICIT,
+            },
+            margin_exponent: 0.0,
             unaudited_count: 0,
         }
     }
@@ -120,10 +129,12 @@ impl Audit {
     /// Counts a query of `class`. Returns `None` if it must scan without an audit.
     pub fn plan_search(&self, class: AuditClass) -> Option<SearchPlan> {
         let mut classes = self.0.lock();
-        let state = classes.entry(class).or_default();
+        let state = classes.entry(class).or_insert_with_key(ClassState::new);
         state.unaudited_count = state.unaudited_count.saturating_add(1);
         let is_trusted = state.deficit <= MAX_TRUSTED_DEFICIT;
-        (is_trusted || state.unaudited_count >= UNTRUSTED_AUDIT_INTERVAL).then(|| SearchPlan {
+        let searches_graph = state.deficit <= MAX_FULLY_AUDITED_DEFICIT
+            || state.unaudited_count >= UNTRUSTED_AUDIT_INTERVAL;
+        searches_graph.then(|| SearchPlan {
             class,
             margin_factor: state.margin_exponent.max(0.0).exp2(),
             is_trusted,
@@ -135,7 +146,9 @@ impl Audit {
     /// `miss_share` is the result of [`compute_miss_share`] for the search of `plan`.
     pub fn record_audit(&self, plan: SearchPlan, miss_share: f32) {
         let mut classes = self.0.lock();
-        let state = classes.entry(plan.class).or_default();
+        let state = classes
+            .entry(plan.class)
+            .or_insert_with_key(ClassState::new);
         state.unaudited_count = 0;
         state.deficit = (state.deficit + miss_share - PERMITTED_MISS_SHARE).clamp(0.0, MAX_DEFICIT);
         state.margin_exponent = (state.margin_exponent

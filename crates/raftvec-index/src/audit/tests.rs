@@ -26,7 +26,10 @@ impl Simulation {
     fn run_queries(&mut self, count: usize, get_miss_probability: impl Fn(f32) -> f64) -> [f64; 2] {
         let (mut miss_count, mut scan_count) = (0, 0);
         for _ in 0..count {
-            let Some(plan) = self.audit.plan_search(AuditClass::new(1, false, 1.0)) else {
+            let Some(plan) = self
+                .audit
+                .plan_search(AuditClass::new(1, false, false, 1.0))
+            else {
                 scan_count += 1;
                 continue;
             };
@@ -92,4 +95,13 @@ fn miss_share_treats_equal_scores_as_interchangeable() {
         compute_miss_share(Metric::Euclidean, &actual, &expected),
         0.25
     );
+}
+
+#[test]
+fn truncated_beams_answer_only_after_audits_have_verified_them() {
+    let (audit, class) = (Audit::default(), AuditClass::new(1, false, true, 1.0));
+    let plans = std::iter::from_fn(|| audit.plan_search(class).filter(|plan| !plan.is_trusted));
+    let audit_count = plans.map(|plan| audit.record_audit(plan, 0.0)).count();
+    assert_eq!(audit_count, 13);
+    assert!(audit.plan_search(class).unwrap().is_trusted);
 }

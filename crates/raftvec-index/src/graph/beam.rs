@@ -115,6 +115,11 @@ impl<'a> BeamSearch<'a> {
         self.frontier.count_distinct()
     }
 
+    /// Returns whether expansions have stopped because the beam has too many copies.
+    pub fn has_excess_copies(&self) -> bool {
+        self.frontier.has_excess_copies()
+    }
+
     /// Makes the next expansions find enough copies of the nearest vectors for `rank` results.
     pub fn include_copies(&mut self, rank: usize) {
         self.frontier.include_copies(get_min_beam_width(rank));
