@@ -78,6 +78,23 @@ Four reboots in turn at 1,500 queries/s. The machine was much busier during the 
 
 The replicas waited 48 to 182 ms in the third reboot.
 
+## The whole of `peak`: inconclusive
+
+5b224cc1 alternated with a build whose threshold disables the wait, on an idle 32-core virtual machine: `peak --settle-s 15 --query-rate 24000 --outages rack,rack`.
+**No reboot was valid with either build.** The rate was a mistake: it was already invalid without an outage in at least four of the six runs, at 840 to 960 µs for each query.
+
+| Build | Without an outage, failed | First reboot: failed; time to serve, s | Second reboot: failed; worst shard's p99, ms; time to serve, s |
+|---|---|---|---|
+| Without the wait, delayed by the host | 9,375 | Not printed | 14,265; not printed; not printed |
+| Without | 1,586 | 5,799; not printed | 114; not printed; not printed |
+| Without | 0 | 5,023; 7.1 | 164; failed; 1.7 |
+| With | 3,165 | 650; 4.3 | 0; 71; 2.4 |
+| With | 0 | 7,043; 3.7 | 731; failed; 3.1 |
+| With | 2,128 | 14,261; 7.7 | 0; 110; 2.6 |
+
+The first two runs without the wait timed out in their final check. The others had no violation. The first errors name overloaded shards, and the placement had had only 15 s to settle.
+The second reboots suggest fewer failures for 0.7 to 1.4 s more time to serve, against one sample, and prove neither. Rates of 16,000 and 20,000 remain to be measured.
+
 ## One shard at its true size for each core
 
 `restart --payloads --tenants 188 --cores-per-node 1`, one run each, with the new build. Both are valid, and no query failed.

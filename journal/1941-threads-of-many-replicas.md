@@ -17,3 +17,5 @@ Without a resource limit the pool is as before, and 171 replicas can apply at on
 **Cost.** Under a small limit, a few long restores delay the applies of the node's other replicas.
 
 **Test.** `node_with_a_resource_limit_restarts_many_shards_on_few_threads` replaces the skipped script. It uses one node, since creating 200 shards on three timed out on few cores, and also asserts the bound on the threads.
+The script itself, with three nodes and three restarts, ran twice with each build in turn. The old build refused a write with `MEMORY_FULL` both times, without aborting, and the new one passed both.
+The new test was not run on the old build.
