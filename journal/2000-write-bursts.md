@@ -55,5 +55,5 @@ The same small cluster, with the first version of the new order of work in every
 | Usual rate (1.9 MB/s), alternating with the next row | 0, 557 |
 | 4 MB/s | 0, 0 |
 
-**These runs do not show the floor's gain.** In the burst with 557 failures, searches took twice as long for 250 ms. The model in `write_budget.rs`, with the measured cost,
+**These runs do not show the floor's gain;** [journal 2003](2003-overload-in-small.md) has later ones. In the burst with 557 failures, searches took twice as long for 250 ms. The model in `write_budget.rs`, with the measured cost,
 keeps the queries' wait under 20 ms; the old floor exceeds its spare time by arithmetic.
