@@ -44,7 +44,7 @@ A restore stores nothing, so that read-only credentials suffice. It fails if its
 ## Cost
 
 One node, debug build with optimized dependencies, SeaweedFS 4.18 over loopback without TLS, all on two loaded cores of a 32-core
-virtual machine: 405 MB took 6.4 s, and the node's process 1.35 s of CPU, or 3.3 ms for each MB. A peer transfer costs its donor 1.3 ms with
+virtual machine: 405 MB took 6.4 s, and the node's process 1.35 s of CPU, or 3.3 ms for each MB; a second run took 4.4. A peer transfer costs its donor 1.3 ms with
 TLS. The upload also computes SHA-256 for the request's signature, which `AWS_UNSIGNED_PAYLOAD=true` would skip; that was not measured.
 Nothing was run against S3 itself.
 

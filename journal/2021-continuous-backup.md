@@ -24,6 +24,8 @@ log's figures are computed from the vectors' size.
 The factor of four comes from the segments at the end of each table, which successive saves merge and write again, and from the index's
 deltas. The replica saved by itself about as often as the backup made it.
 
+In one more run, the node's CPU for 21 s of those writes was 12.9 s before the policy, 13.2 s with it and 13.6 s after it, so its cost is below the drift.
+
 Incremental backups were chosen. Their CPU is under 2% of one core for a shard, and they reuse the capture that the fault tests check,
 the restore and the purge. An archived log needs a pin against trimming on every replica, which conflicts with the purge's trimming, and a replay before
 the restore can plan its repairs. The price is four times the traffic. The figures were not repeated at 3 M rows a shard, where the index's deltas may be larger.
