@@ -32,3 +32,38 @@ A response is encoded one point at a time into the reserved chunks of an HTTP re
 - **gzip** is inflated in steps, on a blocking thread, and each step is reserved first. HTTP shares that.
 
 Nothing new is stored, so moves, backups and upgrades do not see this API. A node of this release serves it at any cluster version.
+
+## Cost
+
+`measure_http`: the CPU time of three nodes for each sequential request, in ms, as the median and range of three runs. The nodes and the client shared
+two cores of a busy 32-core virtual machine, and the time includes the nodes' background work, so only large differences count.
+The native client routes by itself, whereas the other two go through one node.
+
+| Request | Native | HTTP | Qdrant's gRPC |
+|---|---|---|---|
+| 128-d query 10 | 0.9 (0.8–0.9) | 0.7 (0.7–1.4) | 1.4 (1.3–1.6) |
+| 128-d query 1000 | 2.9 (2.5–2.9) | 3.3 (2.3–3.8) | 3.6 (3.1–3.7) |
+| 128-d scroll 1000 | 6.8 (6.3–7.6) | 12 (11–12) | 9.2 (8.9–10) |
+| 128-d upsert 1 | 4.2 (3.4–4.8) | 6.5 (5.3–7.4) | 6.1 (5.9–7.4) |
+| 128-d upsert 1000 | 54 (51–71) | 84 (80–94) | 98 (93–111) |
+| 768-d query 10 | 1.4 (1.2–1.8) | 1.4 (1.3–2.0) | 1.8 (1.5–2.0) |
+| 768-d query 1000 | 3.1 (2.7–3.2) | 3.6 (3.3–4.3) | 4.0 (3.4–4.4) |
+| 768-d scroll 1000 | 16 (12–17) | 40 (39–43) | 20 (19–21) |
+| 768-d upsert 1 | 5.0 (3.1–5.1) | 7.4 (4.7–9.0) | 6.7 (4.7–8.0) |
+| 768-d upsert 1000 | 187 (168–223) | 432 (303–443) | 356 (273–385) |
+
+Qdrant's gRPC halves the cost of reading 768-d vectors, and costs 16 to 18% more than HTTP for a batch of 128-d vectors, where the translation of ids and
+payloads outweighs the floats. The order for small queries is not settled. With Python's client and one node, a 768-d query with ten payloads
+took 1.5 to 1.8 ms over gRPC and 2.0 to 2.3 ms over HTTP (three alternating runs of 1,000). No profile was taken, and nothing was tuned.
+
+## qdrant-client's suite
+
+Cases passed, of 435. Some draw random filters, so the count varies by a few between runs.
+
+| Build | Passed |
+|---|---|
+| Before | 88 |
+| With gRPC | 105. Most other cases with gRPC then stopped at a missing feature. |
+| With batches, facets, order, the average vector, and the new filters | 166 |
+| With aliases, `discover`, `context`, the other strategies and `lookup_from` | 199 |
+| With a facet restricted to its declared type | 202 |
