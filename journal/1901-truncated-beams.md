@@ -44,6 +44,22 @@ Each had run twice before.
 
 A calibration's beams now also end at the cost of scanning the cells, not the records.
 
+## The gates are not met
+
+The whole mix at 1 M rows, with 500 queries per request on two threads, in one run at a load of 60 to 110. The graph alone searches as release 0.3.0 does.
+*Aged* is right after replacing 20% with up to 3% unlinked, and *settled* is when all are linked. Medians are those of the unfiltered queries.
+
+| Mean; median | Fresh | Aged | Settled | Lowest unfiltered recall |
+|---|---|---|---|---|
+| The graph alone | 384; 216 | 551; 266 | 557; 285 | 0.976 |
+| Cells, a graph and audits | 1,127; 393 | 1,155; 713 | 1,153; 715 | 0.993 |
+
+That is 2.1 times release 0.3.0's cost when aged, against a gate of 1.1. So few queries leave most classes new, and urgent audits are a large part of each mean:
+the fresh one is inflated most, and their ratio says nothing about the gate of 1.3. The medians' ratio is 1.8. It persists without a backlog, and I have not
+profiled it. The unscreened and deferred rows that are scanned, and margins that a screening has raised, are the suspects.
+
+Scanning all unscreened rows had cost 3,300 after that burst, because screenings were far behind. A query now scans the newest 4,096.
+
 ## The roofline, and what stands in the way
 
 An expansion reads a list and about 20 records: 22 cache lines, or 0.22 µs with 12 misses in flight at 120 ns each. A mean width of 330 thus needs 73 µs, and
