@@ -33,4 +33,4 @@ because all shards then agree. Here a shard without items would delete while the
 | Tenant's key, proxy | The role of an upsert, checked for every operation first | `test_api_keys.py`, `test_qdrant_grpc.py` |
 | Rolling upgrade | Refused before version 4 | `new_conditions_and_operations_need_cluster_version_4` |
 
-The fault workload and its checker do not send replacements yet.
+The fault workload sends replacements: see 2151.

@@ -60,6 +60,8 @@ pub enum Mutation {
     SkipPreviousLayout,
     /// Replacing one vector of an item keeps its version and its vectors of other generations.
     KeepStaleVectors,
+    /// A replacement evaluates its filter after its upsert, and so deletes new items too.
+    DeleteUpsertedMatches,
     /// The payload indexes on the slots of edited items keep their old values.
     HideEditsFromPayloadIndexes,
     /// A payload edit loses the sparse vectors of its items.

@@ -20,6 +20,15 @@ pub enum Edit {
         /// Whether live or absent keys are skipped.
         mode: UpsertMode,
     },
+    /// Deletes the items with `bucket`, and then applies [`crate::Change::Upsert`], at one position.
+    Replace {
+        /// The [`crate::Payload::bucket`] of the items to delete.
+        bucket: u64,
+        /// The items to store.
+        keys: Vec<Key>,
+        /// The generations whose vectors each item carries.
+        generations: Vec<Generation>,
+    },
     /// Gives matching live items the vectors of this write's id. An item that had one of these
     /// generations loses its other vectors, and gets a new version.
     UpdateVectors {

@@ -7,6 +7,7 @@ use raftvec_api::{
     ConditionalUpsert, Error, Filter, Item, ItemId, PayloadEdit, PayloadEditor, Result, UpsertMode,
     WritePlan, require_field,
 };
+use raftvec_mutation::{Mutation, is_enabled};
 
 use super::items::{ItemWriter, add_id_context};
 use crate::item::Id;
@@ -74,6 +75,10 @@ impl ItemWriter<'_> {
         let row_numbers = Vec::from_iter(matches.map(|item| self.view.items.get_row_number(item)));
         // The upsert can still be refused, so it precedes the deletes.
         let upserted_count = self.upsert_items(items)?;
+        if is_enabled(Mutation::DeleteUpsertedMatches) {
+            let matches = self.find_matches(filter, plan)?;
+            return Ok(upserted_count + self.delete_items(&matches));
+        }
         let remaining = Vec::from_iter(
             self.view
                 .find_live_rows(&self.tenant, row_numbers.into_iter()),

@@ -136,6 +136,17 @@ async fn vector_update_that_keeps_stale_vectors_is_caught() {
     assert_workload_catches(options, "KeepStaleVectors", Rule::Durability, &plan).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_that_deletes_its_own_items_is_caught() {
+    let options = WorkloadOptions {
+        has_edits: true,
+        has_replacements: true,
+        ..1.into()
+    };
+    let plan = build_plan_until_broken(Rule::Durability);
+    assert_workload_catches(options, "DeleteUpsertedMatches", Rule::Durability, &plan).await;
+}
+
 /// Each node is isolated in turn, since any of them may have the read replicas.
 #[tokio::test(flavor = "multi_thread")]
 async fn read_replica_that_skips_the_read_index_is_caught() {

@@ -18,6 +18,8 @@ const MAX_BATCH_SIZE: usize = 20;
 const RETAINED_WRITE_COUNT: usize = 8;
 /// A larger tenant would not grow back after a delete of many items.
 const MAX_BULK_DELETE_ID_COUNT: u64 = 1_000;
+/// The share of replacements among the edits of a small tenant.
+const REPLACEMENT_SHARE: f64 = 0.15;
 
 /// Sends random changes to `tenant`, and duplicates of recent ones.
 pub async fn run_churn(mut writer: Writer, reader: Reader, tenant: &Tenant, mut rng: StdRng) {
@@ -83,6 +85,16 @@ fn choose_edit(context: &Context, tenant: &Tenant, rng: &mut StdRng) -> Edit {
     let generations = context.migration.lock().choose_write_generations(rng);
     let generation = choose_element(&generations, rng);
     let bucket = rng.random_range(0..BUCKET_COUNT);
+    if context.options.has_replacements
+        && tenant.id_count <= MAX_BULK_DELETE_ID_COUNT
+        && rng.random_bool(REPLACEMENT_SHARE)
+    {
+        return Edit::Replace {
+            bucket,
+            keys,
+            generations,
+        };
+    }
     let conditions = [
         Filter::All,
         Filter::Bucket(bucket),

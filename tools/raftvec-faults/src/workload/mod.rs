@@ -53,6 +53,8 @@ pub struct WorkloadOptions {
     pub seed: u64,
     /// Makes half of the random changes conditional writes and payload edits.
     pub has_edits: bool,
+    /// With `has_edits`: some edits delete by filter and upsert in one write. It needs cluster version 4.
+    pub has_replacements: bool,
     /// Declares tenants during the run, and lets nodes route writes and their retries.
     pub has_declarations: bool,
     /// Moves, splits and merges the tenants of a second collection.
@@ -74,6 +76,7 @@ impl WorkloadOptions {
     pub fn new_full(seed: u64) -> Self {
         Self {
             has_edits: true,
+            has_replacements: true,
             has_declarations: true,
             has_moves: true,
             has_http_reads: true,

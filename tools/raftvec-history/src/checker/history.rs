@@ -100,7 +100,9 @@ impl<'a> History<'a> {
             .get(&item.payload.write_id)
             .filter(|write| write.tenant == tenant)?;
         let (Change::Upsert { keys, .. }
-        | Change::Edit(Edit::Upsert { keys, .. } | Edit::OverwritePayload(keys))) = &write.change
+        | Change::Edit(
+            Edit::Upsert { keys, .. } | Edit::Replace { keys, .. } | Edit::OverwritePayload(keys),
+        )) = &write.change
         else {
             return None;
         };

@@ -159,6 +159,11 @@ fn count_events(history: &History) -> Statistics {
             "edits_acknowledged",
             is_edit && write.outcome.is_acknowledged(),
         );
+        let is_replacement = matches!(write.change, Change::Edit(crate::Edit::Replace { .. }));
+        statistics.add_count(
+            "replacements_acknowledged",
+            is_replacement && write.outcome.is_acknowledged(),
+        );
         let is_declaration = write.change == Change::DeclareTenant;
         statistics.add_count("tenants_declared", is_applied && is_declaration);
         let is_memory_full =

@@ -124,3 +124,24 @@ fn vector_update_that_leaves_another_generation_stale_is_rejected() {
     history.add_get(13, [item]);
     history.assert_last_event_breaks(Rule::Content);
 }
+
+#[test]
+fn replacement_that_is_visible_in_part_is_rejected() {
+    let edit = Edit::Replace {
+        bucket: FIRST_BUCKET,
+        keys: build_keys([2]),
+        generations: vec![0],
+    };
+    build_edited_history(edit.clone(), 1).assert_last_event_breaks(Rule::Content);
+    let mut history = build_edited_history(edit, 2);
+    history
+        .add_get(10, [build_item(1, 10), build_item(2, 10)])
+        .interval
+        .start = 0;
+    history.add_get(11, [build_item(2, 11)]);
+    // Only the delete, and then only the upsert.
+    history.add_get(11, [build_item(2, 10)]);
+    history.assert_last_event_breaks(Rule::Durability);
+    history.add_get(11, [build_item(1, 10), build_item(2, 11)]);
+    history.assert_last_event_breaks(Rule::DeletionIsFinal);
+}

@@ -21,6 +21,15 @@ pub fn encode_edit(tenant: &Tenant, write_id: WriteId, edit: &Edit) -> Operation
             condition: encode_filter(*condition),
             mode: encode_mode(*mode).into(),
         }),
+        Edit::Replace {
+            bucket,
+            keys,
+            generations,
+        } => Operation::ConditionalUpsert(api::ConditionalUpsert {
+            delete_filter: Some(build_bucket_filter(*bucket)),
+            items: build_items(tenant, write_id, keys, generations),
+            ..api::ConditionalUpsert::default()
+        }),
         Edit::UpdateVectors {
             keys,
             generations,

@@ -57,6 +57,16 @@ impl ShardReplay<'_> {
                 });
                 self.upsert_items(write, &keys, generations)
             }
+            Edit::Replace {
+                bucket,
+                keys,
+                generations,
+            } => {
+                let mut deleted_keys = self.list_matching_keys(tenant, Filter::Bucket(*bucket));
+                deleted_keys.retain(|key| !keys.contains(key));
+                self.delete_items(tenant, &deleted_keys)
+                    + self.upsert_items(write, keys, generations)
+            }
             Edit::UpdateVectors {
                 keys,
                 generations,

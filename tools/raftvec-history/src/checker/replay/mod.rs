@@ -8,7 +8,7 @@ use super::CheckResult;
 use super::history::History;
 use super::model::{ItemState, Model};
 use crate::{
-    BackfillSource, Change, Filter, Generation, Key, Outcome, Payload, Rule, ShardIndex,
+    BackfillSource, Change, Edit, Filter, Generation, Key, Outcome, Payload, Rule, ShardIndex,
     TenantIndex, Violation, Write, WriteId, embed_item,
 };
 
@@ -99,7 +99,8 @@ impl<'a> ShardReplay<'a> {
             "another write also applied at position {position} of shard {shard}"
         );
         match &write.change {
-            Change::Upsert { generations, .. } => {
+            Change::Upsert { generations, .. }
+            | Change::Edit(Edit::Replace { generations, .. }) => {
                 let active_generations = &self.active_generations;
                 require!(
                     active_generations
