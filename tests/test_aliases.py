@@ -77,6 +77,36 @@ def test_acknowledged_switch_is_seen_by_every_router_and_survives_a_restart(
         assert clients[2].get_collection("live").points_count == clients[2].count("green").count
 
 
+@pytest.mark.parametrize("has_idempotency_key", [False, True])
+def test_alias_does_not_reach_a_new_collection_with_the_name_of_its_deleted_one(
+    binary: Path, tmp_path: Path, *, has_idempotency_key: bool
+) -> None:
+    # With API keys, a proxy lets a node route a write that has an idempotency key.
+    key_path = tmp_path / "keys"
+    key_path.write_text("admin-key\n")
+    arguments = [f"--api-key-file={key_path}"]
+    with (
+        run_cluster(binary, tmp_path, arguments=arguments, admin_key="admin-key") as cluster,
+        run_proxy(binary, tmp_path, cluster.nodes) as proxy,
+        proxy.connect("admin-key") as http,
+    ):
+        proxy.wait_until_ready()
+        client = QdrantClient(
+            cluster.nodes[0].url, headers={"api-key": "admin-key"}, timeout=TIMEOUT_S
+        )
+        create_collection(client, "blue", 1)
+        update_aliases(client, create_alias("live", "blue"))
+        http.post("/collections/live/points/count", json={}).raise_for_status()
+        client.delete_collection("blue")
+        create_collection(client, "blue", 1)
+        response = http.put(
+            "/collections/live/points",
+            json={"points": [{"id": 7, "vector": [1]}]},
+            headers={"idempotency-key": "1"} if has_idempotency_key else {},
+        )
+        assert (response.status_code, client.count("blue").count) == (404, 1)
+
+
 def test_names_stay_distinct_and_refused_changes_apply_nothing(
     cluster: Cluster, collection: str
 ) -> None:

@@ -13,6 +13,8 @@ from pathlib import Path
 import httpx
 import pytest
 from local_cluster import (
+    GRPC_PORT,
+    HTTP_PORT,
     PEER_PORT,
     TIMEOUT_S,
     Cluster,
@@ -242,7 +244,7 @@ def test_proxy_uses_tls_on_both_sides(binary: Path, tmp_path: Path, collection: 
         stack.callback(node.kill)
         options = [f"--tls-dir={tmp_path}", f"--http-tls-dir={tmp_path / ips[1]}"]
         command = [binary, "proxy", f"--seeds={node.grpc_address}", *options]
-        proxy = Server("proxy", ips[1], tmp_path, command)
+        proxy = Server("proxy", ips[1], tmp_path, [*command, f"--grpc-addr={ips[1]}:{GRPC_PORT}"])
         stack.callback(proxy.kill)
 
         url, key = proxy.url.replace("http:", "https:"), (tmp_path / "api-key").read_text().strip()
@@ -253,6 +255,17 @@ def test_proxy_uses_tls_on_both_sides(binary: Path, tmp_path: Path, collection: 
         client.create_collection(collection, models.VectorParams(**VECTORS))
         client.upsert(collection, [create_point(7)], timeout=TIMEOUT_S)
         assert find_nearest_id(client, collection, 0) == 7
+        for ip in ips:
+            grpc_client = QdrantClient(
+                f"https://{ip}:{HTTP_PORT}",
+                grpc_port=GRPC_PORT,
+                prefer_grpc=True,
+                grpc_options={"root_certificates": (tmp_path / "ca.pem").read_bytes()},
+                api_key=key,
+                timeout=TIMEOUT_S,
+                check_compatibility=False,
+            )
+            assert grpc_client.count(collection).count == 1
 
 
 def test_proxy_without_keys_refuses_a_foreign_web_page(

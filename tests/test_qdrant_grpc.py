@@ -265,6 +265,7 @@ def test_bodies_may_be_compressed(server: Server, client: QdrantClient, collecti
             response = http.post(path, content=content, headers=headers)
             assert response.status_code == expected_status
             assert expected_text in response.text
+        assert http.get("/collections", headers={"content-encoding": "gzip"}).is_success
 
 
 def test_version_needs_no_key(server: Server) -> None:

@@ -188,24 +188,6 @@ impl Client {
         .await
     }
 
-    /// Returns the collection that the cached alias `name` has now, or `None` if no such alias is cached.
-    pub fn resolve_alias(
-        &self,
-        name: &str,
-        timeout: Duration,
-    ) -> Option<impl Future<Output = Result<String>>> {
-        self.topology.find_alias(name)?;
-        let resolution = tokio::time::timeout(timeout, self.topology.resolve_collection(name));
-        Some(async move {
-            let collection = resolution.await.map_err(|_| {
-                raftvec_api::Error::unavailable(format!(
-                    "the catalog has not confirmed alias {name:?} within {timeout:?}"
-                ))
-            })?;
-            Ok(collection?.spec.name.clone())
-        })
-    }
-
     /// Creates, renames and deletes aliases. Any later request of any client sees all the changes.
     pub async fn update_aliases(&self, request: raftvec_api::UpdateAliasesRequest) -> Result<()> {
         let draw_id = || rand::random::<[u8; 16]>().to_vec().into();

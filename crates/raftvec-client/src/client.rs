@@ -1,7 +1,7 @@
 //! The stateless entry points for reads and writes.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use raftvec_api::{
@@ -14,9 +14,9 @@ use crate::documents::{embed_read, embed_write};
 use crate::read::Reader;
 use crate::read::admission::{admit_lookup, is_lookup};
 use crate::read::layout_refresh::refresh_layout_in_background;
-use crate::routing::Route;
 use crate::routing::deadline::DeadlineExtension;
 use crate::routing::topology::{TopologyCache, build_seed};
+use crate::routing::{CollectionState, Route};
 use crate::write::Writer;
 use crate::write::forwarded_write::forward_write;
 use crate::{GrpcConfig, GrpcConnector, NodeConnector};
@@ -43,6 +43,13 @@ impl Default for RequestOptions {
     }
 }
 
+/// What routing depends on in an operation.
+#[derive(Clone, Copy)]
+struct RoutingClass {
+    allows_all_tenants: bool,
+    is_read: bool,
+}
+
 /// A handle to a cluster. Clones share connections and routing state.
 #[derive(Clone)]
 pub struct Client {
@@ -50,6 +57,8 @@ pub struct Client {
     pub(crate) request_id: Option<bytes::Bytes>,
     pub(crate) checks_payload_keys: bool,
     pub(crate) extends_write_timeouts: bool,
+    /// The collection that first answered for the alias. See [`crate::Session::with_pinned_alias`].
+    pub(crate) pinned_collection: Option<Arc<OnceLock<Arc<CollectionState>>>>,
 }
 
 impl Client {
@@ -79,6 +88,7 @@ impl Client {
             request_id: None,
             checks_payload_keys: true,
             extends_write_timeouts: false,
+            pinned_collection: None,
         }
     }
 
@@ -134,16 +144,18 @@ impl Client {
             options.timeout,
         )
         .await?;
-        let allows_all_tenants = operation.changes_schema();
+        let class = RoutingClass {
+            allows_all_tenants: operation.changes_schema(),
+            is_read: false,
+        };
         let caller_write_id = request.write_id.as_ref();
         if caller_write_id.is_some() && self.topology.connector.has_scoped_write_ids() {
             let forward = |route| async move { forward_write(&route, request).await };
-            return Box::pin(self.route_request(target, allows_all_tenants, options, forward))
-                .await;
+            return Box::pin(self.route_request(target, class, options, forward)).await;
         }
         let extension = DeadlineExtension::new(options.timeout.min(MAX_TIMEOUT));
         let deadline_extension = self.extends_write_timeouts.then_some(&extension);
-        self.route_request(target, allows_all_tenants, options, |route| async move {
+        self.route_request(target, class, options, |route| async move {
             let route = Route {
                 deadline_extension,
                 ..route
@@ -186,8 +198,7 @@ impl Client {
             result => return result,
         };
         // An absent collection has no positions.
-        let is_cached =
-            |target: &Target| self.topology.find_collection(&target.collection).is_some();
+        let is_cached = |target: &Target| self.find_cached_collection(&target.collection).is_some();
         if !target.as_ref().is_some_and(is_cached) {
             return Err(error);
         }
@@ -220,24 +231,23 @@ impl Client {
         };
         let check = |version| operation.check_cluster_version(version);
         self.check_version(check, options.timeout).await?;
-        self.route_request(
-            target,
-            request.is_describe(),
-            options,
-            |mut route| async move {
-                if options.node_id.is_none() && is_lookup(operation) {
-                    admit_lookup(&mut route)?;
-                }
-                let operation = &embed_read(&route.collection.spec, operation).await?;
-                Reader {
-                    route: &route,
-                    request,
-                    node_id: options.node_id,
-                }
-                .read(operation)
-                .await
-            },
-        )
+        let class = RoutingClass {
+            allows_all_tenants: request.is_describe(),
+            is_read: true,
+        };
+        self.route_request(target, class, options, |mut route| async move {
+            if options.node_id.is_none() && is_lookup(operation) {
+                admit_lookup(&mut route)?;
+            }
+            let operation = &embed_read(&route.collection.spec, operation).await?;
+            Reader {
+                route: &route,
+                request,
+                node_id: options.node_id,
+            }
+            .read(operation)
+            .await
+        })
         .await
     }
 
@@ -261,11 +271,45 @@ impl Client {
         check(topology.get_cluster_version())
     }
 
+    fn find_pinned_collection(&self) -> Option<&Arc<CollectionState>> {
+        self.pinned_collection.as_ref()?.get()
+    }
+
+    /// Returns the collection that `name` stands for in the cache, whatever the age of an alias.
+    pub(crate) fn find_cached_collection(&self, name: &str) -> Option<Arc<CollectionState>> {
+        (self.find_pinned_collection().cloned())
+            .or_else(|| self.topology.find_collection(name))
+            .or_else(|| self.topology.find_alias(name))
+    }
+
+    async fn resolve_collection(&self, name: &str) -> Result<Arc<CollectionState>> {
+        match self.find_pinned_collection() {
+            Some(collection) if collection.is_deleted.load(Relaxed) => {
+                Err(Error::unavailable(format!(
+                    "collection {:?} of alias {name:?} was deleted during the request",
+                    collection.spec.name
+                )))
+            }
+            Some(collection) => Ok(collection.clone()),
+            None => self.topology.resolve_collection(name).await,
+        }
+    }
+
+    /// Records that `collection` has answered for `name`. Returns false if another one is pinned.
+    fn pin_collection(&self, name: &str, collection: &Arc<CollectionState>) -> bool {
+        match &self.pinned_collection {
+            Some(pinned) if collection.spec.name != name => {
+                pinned.get_or_init(|| collection.clone()).uuid == collection.uuid
+            }
+            _ => true,
+        }
+    }
+
     /// Calls `execute`, and again whenever it reveals a tenant's layout or a deleted collection.
     async fn route_request<'a, T, F>(
         &'a self,
         target: &'a Target,
-        allows_all_tenants: bool,
+        class: RoutingClass,
         RequestOptions { timeout, node_id }: RequestOptions,
         execute: impl Fn(Route<'a>) -> F,
     ) -> Result<T>
@@ -274,12 +318,9 @@ impl Client {
     {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
         loop {
-            let collection = timeout_at(
-                deadline,
-                self.topology.resolve_collection(&target.collection),
-            )
-            .await
-            .map_err(|_| create_topology_timeout(timeout))??;
+            let collection = timeout_at(deadline, self.resolve_collection(&target.collection))
+                .await
+                .map_err(|_| create_topology_timeout(timeout))??;
             if self.topology.get_cluster_version() < MIN_CLUSTER_VERSION {
                 let topology = timeout_at(deadline, Box::pin(self.refresh_topology()))
                     .await
@@ -287,7 +328,7 @@ impl Client {
                 check_min_cluster_version(topology.get_cluster_version())?;
             }
             let route = Route::new(&self.topology, collection.clone(), &target.tenant, deadline);
-            if let Err(error) = route.check_tenant(allows_all_tenants) {
+            if let Err(error) = route.check_tenant(class.allows_all_tenants) {
                 // The cached spec may be that of a deleted collection with the same name.
                 let _ = timeout_at(deadline, Box::pin(self.refresh_topology())).await;
                 if collection.is_deleted.load(Relaxed) {
@@ -303,6 +344,10 @@ impl Client {
                     layouts.insert_correction(spec, &target.tenant, routed_version, &error)?;
                 }
                 result => {
+                    // A concurrent request may have pinned the other collection of a switch.
+                    if !self.pin_collection(&target.collection, &collection) && class.is_read {
+                        continue;
+                    }
                     if let (Err(error), Some(node_id)) = (&result, node_id) {
                         let route =
                             Route::new(&self.topology, collection, &target.tenant, deadline);

@@ -77,6 +77,24 @@ impl Session {
         session
     }
 
+    /// If the session names an alias, it and its copies stay with the collection that answers first,
+    /// and fail once that is deleted. Until then, a write must not overlap another operation.
+    #[must_use]
+    pub fn with_pinned_alias(mut self) -> Self {
+        self.client.pinned_collection = Some(Arc::default());
+        self
+    }
+
+    /// Starts a session with its own token and a pinned alias. It shares the pinned collection of
+    /// this session if both have the same name.
+    pub fn open_related_session(&self, collection: &str) -> Self {
+        let session = self.client.open_session(collection);
+        match collection == self.target.collection {
+            true => session,
+            false => session.with_pinned_alias(),
+        }
+    }
+
     /// Checks the names of the collection and the tenant, as each operation does.
     pub fn validate_target(&self) -> Result<()> {
         self.target.validate()
@@ -147,11 +165,16 @@ impl Session {
 
     /// Returns whether the collection had the sparse field `name` when the client last used it.
     pub fn has_sparse_field(&self, name: &str) -> bool {
+        let collection = self.client.find_cached_collection(&self.target.collection);
+        collection.is_some_and(|collection| collection.spec.get_sparse_field_index(name).is_some())
+    }
+
+    /// Returns the UUID that the collection had when the client last used it.
+    pub fn find_collection_uuid(&self) -> Option<String> {
         let collection = self
             .client
-            .topology
-            .find_collection(&self.target.collection);
-        collection.is_some_and(|collection| collection.spec.get_sparse_field_index(name).is_some())
+            .find_cached_collection(&self.target.collection)?;
+        Some(collection.uuid.clone())
     }
 
     /// Returns the timeout of each read.

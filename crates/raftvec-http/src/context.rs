@@ -12,7 +12,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, ErrorCode, Result, Target, WriteRequest, WriteResponse};
+use raftvec_api::{Error, Result, Target, WriteRequest, WriteResponse};
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session, run_by_size};
 use raftvec_mutation::Mutation;
@@ -151,20 +151,12 @@ impl Context {
             (grpc_route, body.dense_vectors) = (Some(route), Some(dense_vectors));
         }
         target.set_request(parts.uri.path(), &identity);
-        // All reads and writes of one request go to one collection, even if its alias changes.
         let timeout = compute_timeout(&parameters, body.get_byte_count());
-        let resolved_name = match state.client.resolve_alias(&path.collection, timeout) {
-            Some(resolution) => match Box::pin(resolution).await {
-                Err(error) if error.code() == ErrorCode::NotFound => None,
-                result => Some(result?),
-            },
-            None => None,
-        };
-        let collection = resolved_name.as_ref().unwrap_or(&path.collection);
         let session = match parameters.timeout {
-            Some(_) => state.client.open_session(collection),
-            None => (state.client.with_extended_write_timeouts()).open_session(collection),
-        };
+            Some(_) => state.client.open_session(&path.collection),
+            None => (state.client.with_extended_write_timeouts()).open_session(&path.collection),
+        }
+        .with_pinned_alias();
         let response_token = merge_request_tokens(&parts.headers, session)?;
         let session = apply_headers(state, &response_token.session, &parts.headers)?;
         target.set_response_token(response_token);
@@ -277,11 +269,7 @@ impl Context {
     ) -> Result<Session> {
         let tenant = shard_key.map_or_else(|| self.resolve_tenant(None), |key| Ok(key.0))?;
         self.caller.check_action(Action::Read(&tenant))?;
-        let session = self
-            .state
-            .client
-            .open_session(collection)
-            .with_tenant(tenant);
+        let session = (self.session.open_related_session(collection)).with_tenant(tenant);
         session.validate_target()?;
         Ok(session.with_linearizable_reads())
     }

@@ -72,7 +72,6 @@ pub fn create_scoring(
         Ok::<_, Error>(Lookup {
             session: context.open_lookup_session(&lookup.collection, lookup.shard_key)?,
             generation: lookup.vector.unwrap_or_else(|| generation.clone()),
-            is_same_collection: lookup.collection == context.path.collection,
         })
     };
     Ok(Scoring::Examples(Box::new(Examples {

@@ -87,8 +87,6 @@ pub struct Lookup {
     pub session: raftvec_client::Session,
     /// The name of their generation or sparse field.
     pub generation: String,
-    /// Whether that collection is the query's.
-    pub is_same_collection: bool,
 }
 
 /// A vector of [`Examples`].

@@ -2,14 +2,14 @@
 
 use std::num::NonZeroU32;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use raftvec_api::{
-    Comparison, Error, Item, ItemId, Projection, Query, Result, SparseVector, Vector,
+    Comparison, Describe, Error, Item, ItemId, Projection, Query, Result, SparseVector, Vector,
 };
 use raftvec_client::{Session, reserve_read_copies};
 
 use crate::hit_source::HitSource;
-use crate::plan::{DEFAULT_LIMIT, Example, Examples, Prefetch, Scoring};
+use crate::plan::{DEFAULT_LIMIT, Example, Examples, Lookup, Prefetch, Scoring};
 
 /// The vector of a part of a query, as examples that may refer to items.
 pub struct StoredVector {
@@ -63,7 +63,13 @@ impl StoredVector {
             ..
         } = &*self.examples;
         let (mut vectors, mut sparse_vector) = (Vec::new(), None);
-        for example in positive.iter().chain(negative).chain(target) {
+        let examples = positive.iter().chain(negative).chain(target);
+        if let Some(lookup) = &self.examples.lookup
+            && (examples.clone()).any(|example| matches!(example, Example::Item(_)))
+        {
+            check_lookup_model(lookup, &source.get_session(0)?, generation).await?;
+        }
+        for example in examples {
             match example {
                 Example::Vector(vector) => vectors.push(vector.clone()),
                 Example::Item(id) => {
@@ -168,12 +174,40 @@ impl StoredVector {
             )));
         }
         let tenant_index = lookup.map_or(Some(tenant_index), |lookup| {
-            let is_lookup_tenant =
-                |session: &Session| session.get_tenant() == lookup.session.get_tenant();
-            (source.tenants.iter().position(is_lookup_tenant)).filter(|_| lookup.is_same_collection)
+            // Either may name its collection by an alias.
+            source.tenants.iter().position(|session| {
+                session.get_tenant() == lookup.session.get_tenant()
+                    && session.find_collection_uuid() == lookup.session.find_collection_uuid()
+            })
         });
         Ok((tenant_index, item))
     }
+}
+
+/// Fails if the generation of `lookup` and `generation` of `session` record different models.
+async fn check_lookup_model(lookup: &Lookup, session: &Session, generation: &str) -> Result<()> {
+    let lookup_session = lookup.session.with_timeout(session.get_read_timeout());
+    let models = try_join(
+        fetch_model(&lookup_session, &lookup.generation),
+        fetch_model(session, generation),
+    );
+    match models.await? {
+        (Some(lookup_model), Some(model)) if lookup_model != model => {
+            Err(Error::invalid_argument(format!(
+                "query: lookup_from reads generation {:?} of model {lookup_model:?}, but generation {generation:?} has model {model:?}",
+                lookup.generation
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns `None` if `generation` does not exist or records no model.
+async fn fetch_model(session: &Session, generation: &str) -> Result<Option<String>> {
+    let generations = session.describe(Describe::default()).await?.generations;
+    let status = (generations.into_iter()).find(|status| status.has_name(generation));
+    let model = status.and_then(|status| Some(status.spec?.model));
+    Ok(model.filter(|model| !model.is_empty()))
 }
 
 /// The first `positive_count` of `vectors` are the positive examples.

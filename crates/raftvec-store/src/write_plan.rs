@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use raftvec_api::limits::MAX_REQUEST_BYTES;
+use raftvec_api::limits::{MAX_REPLACED_ITEM_COUNT, MAX_REQUEST_BYTES};
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
@@ -214,9 +214,9 @@ impl View {
             Operation::DeleteByFilter(_) | Operation::DeleteTenant(_) => {
                 prepared.plan.is_bulk = matches.len() > STEP_DELETED_COUNT;
             }
-            _ if operation.is_replacement() && matches.len() > STEP_DELETED_COUNT => {
+            _ if operation.is_replacement() && matches.len() > MAX_REPLACED_ITEM_COUNT => {
                 prepared.plan.refusal = Some(Error::invalid_argument(format!(
-                    "the filter matches {} items on one shard, but a write that also upserts can delete at most {STEP_DELETED_COUNT}; send the delete in a request of its own",
+                    "the filter matches {} items on one shard, but a write that also upserts can delete at most {MAX_REPLACED_ITEM_COUNT}; send the delete in a request of its own",
                     matches.len()
                 )));
             }

@@ -1,9 +1,10 @@
 //! Leaves the routing of a write to a node.
 
-use raftvec_api::{Result, WriteRequest, WriteResponse};
+use raftvec_api::{Describe, ErrorCode, Result, Target, WriteRequest, WriteResponse};
 
 use crate::attempts::outcome::call_shard;
 use crate::attempts::selection::Destination;
+use crate::read::describe_each_shard;
 use crate::replicas::replica::RequestClass;
 use crate::routing::Route;
 
@@ -13,6 +14,17 @@ pub(crate) async fn forward_write(
     route: &Route<'_>,
     request: &WriteRequest,
 ) -> Result<WriteResponse> {
+    let name = &route.collection.spec.name;
+    if (request.target.as_ref()).is_some_and(|target| target.collection != *name) {
+        // Nodes could resolve an alias differently, so they get the collection's name. If the alias
+        // was deleted with its collection, that name may belong to a new one.
+        for result in describe_each_shard(route, Describe::default()).await {
+            match result {
+                Err(error) if error.code() != ErrorCode::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
     let destination = Destination {
         class: RequestClass::Write,
         node_id: None,
@@ -25,6 +37,11 @@ pub(crate) async fn forward_write(
             .check_node_cluster_by_ping(&dispatch.replica.host.node)
             .await?;
         let request = WriteRequest {
+            target: Some(Target {
+                collection: name.clone(),
+                tenant: route.tenant.to_owned(),
+                route: None,
+            }),
             timeout_ms: Some(route.compute_node_timeout_ms()),
             ..request.clone()
         };

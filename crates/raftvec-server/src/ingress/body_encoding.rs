@@ -58,7 +58,8 @@ pub fn decode_body(
             }
         };
     }
-    if !is_compressed {
+    // Some clients declare an encoding in every request, also in one without a body.
+    if !is_compressed || body.is_empty() {
         return Ok(body);
     }
     let (mut decoder, mut output) = (MultiGzDecoder::new(&body[..]), Vec::new());

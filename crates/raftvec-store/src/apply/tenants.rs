@@ -172,7 +172,7 @@ impl View {
             return self.get_tenant(name).extension.is_deleted;
         }
         let mut recent_layouts = layout.previous.last().into_iter().chain([&layout]);
-        self.has_explicit_tenants
+        (self.has_explicit_tenants || self.format_version >= CLUSTER_VERSION_4)
             && recent_layouts.any(|recent| Some(recent.version) == deleted_layout_version)
     }
 

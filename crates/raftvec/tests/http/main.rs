@@ -1,5 +1,6 @@
 //! The HTTP API on real processes.
 
+mod aliases;
 mod api;
 mod bad_input;
 mod collections;

@@ -144,3 +144,15 @@ async fn models_survive_a_rename_and_a_split_to_added_shards() {
     let reply = send_with_model(&api, QUERY, "minilm", body).await;
     reply.assert_error(400, &["no recorded model"]);
 }
+
+#[tokio::test]
+async fn lookup_from_a_generation_of_another_model_is_refused() {
+    let api = start_with_two_models().await;
+    let send_query = |generation: &str| {
+        let lookup = json!({"collection": "c", "vector": generation, "shard_key": "acme"});
+        let body = json!({"query": 1, "using": "v1", "lookup_from": lookup, "shard_key": "acme"});
+        api.send(QUERY, body)
+    };
+    send_query("").await.get_result();
+    (send_query("v2").await).assert_error(400, &["lookup_from", "minilm", "intfloat/e5"]);
+}

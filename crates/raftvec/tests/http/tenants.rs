@@ -314,6 +314,26 @@ async fn check_declaration_of_deleted_tenant(is_declared: bool) {
 }
 
 #[tokio::test]
+async fn deleted_shard_key_outside_its_home_shard_gets_a_new_size() {
+    for (old_shard_count, new_shard_count) in [(1, 2), (2, 1)] {
+        let api = start_with_tenants().await;
+        upsert_points(&api, "a").await.get_result();
+        let home_shard = raftvec_api::sharding::get_home_shard("a", 3);
+        let other_shards = Vec::from_iter((0..3).filter(|&index| index != home_shard));
+        api.move_tenant("a", &other_shards[..old_shard_count]).await;
+        api.call(
+            &format!("POST {C}/shards/delete"),
+            json!({"shard_key": "a"}),
+        )
+        .await;
+        let creation = json!({"shard_key": "a", "shards_number": new_shard_count});
+        api.call(&format!("PUT {C}/shards"), creation).await;
+        upsert_points(&api, "a").await.get_result();
+        assert_eq!(wait_for_final_shards(&api).await.len(), new_shard_count);
+    }
+}
+
+#[tokio::test]
 async fn deleted_shard_key_is_revived_only_by_its_creation() {
     let api = start_with_tenants().await;
     // The last tenant's deletion takes several steps.

@@ -121,6 +121,30 @@ async fn replacement_of_too_many_items_changes_nothing() {
 }
 
 #[tokio::test]
+async fn replacement_of_too_many_items_on_one_shard_changes_no_other() {
+    let api = start_with_tenants().await;
+    let creation = json!({"shard_key": "acme", "shards_number": 2});
+    api.call("PUT /collections/c/shards", creation).await;
+    // The shards get unequal halves, so exactly one of them has more than 32,768.
+    for start_id in [0, 32_768] {
+        let ids = Vec::from_iter(start_id..start_id + 32_768);
+        let batch = json!({"ids": ids, "vectors": vec![[1, 0]; ids.len()], "payloads": vec![json!({"article": 1}); ids.len()]});
+        let body = json!({"batch": batch, "shard_key": "acme"});
+        api.call("PUT /collections/c/points", body).await;
+    }
+    for node_index in 0..2 {
+        let request = api.build_request(node_index, BATCH, build_replacement(1, 1));
+        (send_request(request.header("idempotency-key", "1")).await).assert_error(400, &["32768"]);
+    }
+    (api.send(BATCH, build_replacement(1, 1)).await).assert_error(400, &["32768"]);
+    let count = api.call(
+        "POST /collections/c/points/count",
+        json!({"shard_key": "acme"}),
+    );
+    assert_eq!(count.await["count"], 65_536);
+}
+
+#[tokio::test]
 async fn batch_applies_in_order_and_reports_where_it_stopped() {
     let api = Api::start_with_collection(build_configuration("Dot")).await;
     let upsert = |id| json!({"upsert": {"points": [{"id": id, "vector": [1, 0]}]}});
