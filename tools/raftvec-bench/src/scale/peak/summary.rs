@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::ops::Range;
+use std::time::Duration;
 
 use super::report::PeakReport;
 use super::trial::{Measurement, Trial};
+use crate::scale::timeline::Timeline;
 use crate::scale::verdict::get_condition_name;
 
 /// Threads that use less are left out.
@@ -69,6 +72,21 @@ pub fn format_measurement(measurement: &Measurement) -> String {
         } else {
             String::new()
         },
+    )
+}
+
+/// Lists the p99 of all queries in each second of `window`, and the count of any that failed.
+pub fn format_seconds(timeline: &Timeline, window: &Range<Duration>) -> String {
+    let seconds = timeline.iter_seconds(window).map(|second| {
+        let queries = second.queries.summarize();
+        match queries.failed_count {
+            0 => queries.p99_ms.to_string(),
+            failed_count => format!("{}/{failed_count}", queries.p99_ms),
+        }
+    });
+    format!(
+        "p99_ms/failed by second: {}",
+        Vec::from_iter(seconds).join(" ")
     )
 }
 

@@ -13,7 +13,7 @@ use super::PeakOptions;
 use super::clients::{Load, QueryClients};
 use super::meter::{Cost, Meter};
 use super::rate_search::RateSearch;
-use super::summary::format_trial;
+use super::summary::{format_seconds, format_trial};
 use crate::scale::generator::LoadGenerator;
 use crate::scale::outage::Outage;
 use crate::scale::outage_figures::{OutageFigures, summarize_outages};
@@ -212,6 +212,7 @@ impl<'a> TrialRunner<'a> {
         };
         generator.workload.log_step(&format_trial(&trial));
         (trial.failed_conditions.iter()).for_each(|condition| eprintln!("    {condition}"));
+        eprintln!("    {}", format_seconds(&timeline, &window));
         self.trials.push(trial);
         Ok(is_valid)
     }
