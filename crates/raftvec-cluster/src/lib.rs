@@ -5,7 +5,8 @@
 //! Nodes send heartbeats to the catalog leader, which plans repairs from them.
 
 // The top-level modules in dependency order. Each imports only from those listed before it.
-// 1. Utilities and the shard interface: encoding, retry, write_id_set, shard_machine, load_meter.
+// 1. Utilities and the shard interface: encoding, retry, write_id_set, shard_machine,
+//    size_meter, load_meter.
 // 2. The catalog and plans for it: catalog, planner, creation_pacer, warnings, purge_status.
 // 3. A node from its start: config, protocol, context, calls, arbiter, outages.
 // 4. A node that has joined: leader, member, status.
@@ -34,6 +35,7 @@ mod purge_status;
 mod reconciler;
 mod retry;
 mod shard_machine;
+mod size_meter;
 mod status;
 mod warnings;
 mod write_id_set;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use raftvec_api::ReadLoad;
 
+use crate::size_meter::{SizeMeter, TableSummary};
 use crate::{ReadTotals, ShardMachine};
 
 const REPORTED_TENANT_COUNT: usize = 5;
@@ -34,6 +35,7 @@ struct MeterState {
     totals: ReadTotals,
     load: ReadLoad,
     resident_bytes: u64,
+    sizes: SizeMeter,
     /// The replica's totals when `tenant_totals` were listed.
     totals_at_tenant_sample: ReadTotals,
     tenant_totals: HashMap<String, ReadTotals>,
@@ -58,6 +60,19 @@ impl LoadMeter {
 
     pub(crate) fn set_resident_bytes(&self, resident_bytes: u64) {
         self.0.lock().resident_bytes = resident_bytes;
+    }
+
+    pub(crate) fn get_table_summary(&self) -> Option<TableSummary> {
+        self.0.lock().sizes.get_summary()
+    }
+
+    /// A replica that does not serve has an incomplete state, and so no summary.
+    pub(crate) fn sample_sizes(&self, machine: &impl ShardMachine, is_serving: bool) {
+        let sizes = &mut self.0.lock().sizes;
+        match is_serving {
+            true => sizes.sample_machine(machine),
+            false => *sizes = SizeMeter::default(),
+        }
     }
 
     pub(crate) fn sample_replica(&self, machine: &impl ShardMachine, elapsed: Duration) {

@@ -21,6 +21,7 @@ pub(crate) async fn run_load_meters<S: ShardMachine>(member: &Member<S>) -> Infa
             let (mut cpu_cores, mut reads_per_s) = (0.0, 0.0);
             for shard in member.view.load().list_shards() {
                 shard.load_meter.sample_replica(&*shard.machine, elapsed);
+                (shard.load_meter).sample_sizes(&*shard.machine, shard.replica.is_serving());
                 let load = shard.load_meter.get_load();
                 (member.host).set_read_load(shard.replica.get_group_id(), load.cpu_cores);
                 cpu_cores += load.cpu_cores;

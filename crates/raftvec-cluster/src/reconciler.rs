@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use raftvec_replication::{GroupId, NodeId, ReplicaHost};
+use raftvec_replication::{GroupId, NodeId, ReplicaHost, ReplicaPhase};
 use tokio::time::timeout;
 
 use crate::catalog::{
@@ -29,6 +29,8 @@ use crate::{ShardFactory, ShardMachine, ShardReplica};
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// After a start, read replicas wait until the node's voters serve, but no longer than this.
 const MAX_READ_REPLICA_DELAY: Duration = Duration::from_mins(2);
+/// The limit while a voter downloads its snapshot, which would share the link and the disk with them.
+const MAX_READ_REPLICA_DELAY_IN_DOWNLOAD: Duration = Duration::from_mins(15);
 const MEMBERSHIP_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns whether a shard cannot reach its replication factor without a voter on `node_id`.
@@ -142,9 +144,16 @@ impl<S: ShardMachine> Reconciler<S> {
         verification_level: CatalogVerificationLevel,
     ) {
         let view = member.view.load();
+        let get_max_delay = || {
+            let mut phases = (view.list_shards()).map(|shard| shard.replica.get_status().phase);
+            match phases.any(|phase| phase == ReplicaPhase::FetchingSnapshot) {
+                true => MAX_READ_REPLICA_DELAY_IN_DOWNLOAD,
+                false => MAX_READ_REPLICA_DELAY,
+            }
+        };
         let ends_deferral = self.are_read_replicas_deferred
             && (view.are_shards_serving(|_| false)
-                || member.context.started_at.elapsed() >= MAX_READ_REPLICA_DELAY);
+                || member.context.started_at.elapsed() >= get_max_delay());
         self.are_read_replicas_deferred &= !ends_deferral;
         let has_changed =
             (view.state.version, view.verification_level) != (state.version, verification_level);

@@ -28,6 +28,16 @@ pub trait ShardMachine: StateMachine {
     /// Returns the totals of each tenant that had a read recently.
     fn list_tenant_read_totals(&self) -> Vec<(String, ReadTotals)>;
 
+    /// Returns the live items, and the vectors that wait for the index, in constant time.
+    fn count_items_and_unindexed_vectors(&self) -> (u64, u64) {
+        (0, 0)
+    }
+
+    /// Returns the live items of each tenant.
+    fn list_tenant_item_counts(&self) -> Vec<(String, u64)> {
+        Vec::new()
+    }
+
     /// Returns a log index and the ids of the recent writes through it, from `machine` or the newest
     /// snapshot, whichever is later. It may block.
     fn collect_write_ids(

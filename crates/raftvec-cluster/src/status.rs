@@ -150,6 +150,7 @@ fn create_replica_extension<S>(
         reads_per_s: load.reads_per_s,
         resident_mib: Some(shard.load_meter.get_resident_bytes() / MEBIBYTE).filter(|&mib| mib > 0),
         read_replica_ids,
+        tables: shard.load_meter.get_table_summary(),
     }
 }
 

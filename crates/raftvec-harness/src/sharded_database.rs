@@ -199,7 +199,7 @@ impl ShardedDatabase {
             .count())
     }
 
-    /// Fails if a tenant or a voter moves within `duration`.
+    /// Fails if a tenant or a voter moves within `duration`, or if a replica is being copied at its end.
     pub async fn check_placement_is_stable(&self, duration: Duration) -> Result<()> {
         self.refresh_layouts().await?;
         let placement = self.get_placement();
@@ -210,6 +210,9 @@ impl ShardedDatabase {
             self.get_placement() == placement,
             "a tenant or a voter has moved"
         );
+        let client = self.collection.select_client();
+        let copy_count = client.get_cluster_status().await?.moves.len();
+        ensure!(copy_count == 0, "{copy_count} replicas are being copied");
         Ok(())
     }
 

@@ -52,6 +52,8 @@ pub(crate) enum MoveReason {
     LowReadLoad,
     MinReadReplicas,
     NodeFull,
+    /// Requires cluster version 4.
+    ExpectedReadLoad,
 }
 
 impl MoveReason {
@@ -69,6 +71,7 @@ impl MoveReason {
             Self::LowReadLoad => "low_read_load",
             Self::MinReadReplicas => "min_read_replicas",
             Self::NodeFull => "node_full",
+            Self::ExpectedReadLoad => "expected_read_load",
         }
     }
 }

@@ -97,7 +97,7 @@ impl HeartbeatTracker {
         if !is_continuous {
             (self.load, self.load_updated_at) = (Arc::default(), None);
         }
-        self.update_load(now);
+        self.update_load(state, now);
         let moves = state
             .list_shard_groups()
             .filter_map(|group| Some(((group.id, group.get_move_target()?), now)));
@@ -111,7 +111,7 @@ impl HeartbeatTracker {
         observations
     }
 
-    fn update_load(&mut self, now: Instant) {
+    fn update_load(&mut self, state: &CatalogState, now: Instant) {
         let elapsed = now - *self.load_updated_at.get_or_insert(now);
         if elapsed < LOAD_UPDATE_INTERVAL {
             return;
@@ -123,7 +123,7 @@ impl HeartbeatTracker {
         let reports: Vec<_> = live_nodes
             .filter_map(|(&node_id, node)| Some((node_id, &node.report.as_ref()?.extension)))
             .collect();
-        Arc::make_mut(&mut self.load).add_reports(elapsed, &reports);
+        Arc::make_mut(&mut self.load).add_reports(state, elapsed, &reports);
         self.load_updated_at = Some(now);
     }
 }

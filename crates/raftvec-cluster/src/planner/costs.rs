@@ -31,6 +31,8 @@ pub(super) struct Resources {
 struct NodeUsage {
     voter_count: usize,
     used: Resources,
+    /// The part of `used` that read replicas have.
+    read_replica_memory_mib: f64,
     capacity: Resources,
 }
 
@@ -117,7 +119,7 @@ impl<'a> CostTable<'a> {
                 table.add_voter(replica, voter, &voters[..index]);
             }
             for node_id in group.list_read_replicas() {
-                table.add_replica(replica, node_id);
+                table.add_read_replica(replica, node_id);
             }
         }
         table
@@ -133,7 +135,15 @@ impl<'a> CostTable<'a> {
         }
     }
 
-    pub fn add_replica(&mut self, replica: Resources, node_id: NodeId) {
+    pub fn add_read_replica(&mut self, replica: Resources, node_id: NodeId) {
+        self.add_replica(replica, node_id);
+        self.nodes
+            .entry(node_id)
+            .or_default()
+            .read_replica_memory_mib += replica.memory_mib;
+    }
+
+    fn add_replica(&mut self, replica: Resources, node_id: NodeId) {
         let used = &mut self.nodes.entry(node_id).or_default().used;
         used.cpu += replica.cpu;
         used.memory_mib += replica.memory_mib;
@@ -157,9 +167,12 @@ impl<'a> CostTable<'a> {
         (node.used.cpu + replica.cpu) / node.capacity.cpu
     }
 
-    /// Returns what removing the voter on `source` saves.
+    /// Returns what removing the voter on `source` saves. The bytes of read replicas do not count.
+    /// They chose the cheapest nodes, so a voter that left one would only crowd another node.
     pub fn get_source_cost(&self, replica: Resources, source: NodeId) -> Cost {
-        self.compute_cost(replica, &self.subtract_voter(replica, source))
+        let mut node = self.subtract_voter(replica, source);
+        node.used.memory_mib -= node.read_replica_memory_mib;
+        self.compute_cost(replica, &node)
     }
 
     pub fn get_target_cost(&self, replica: Resources, target: NodeId) -> Cost {

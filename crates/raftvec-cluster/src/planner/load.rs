@@ -9,6 +9,8 @@ use std::time::Duration;
 use raftvec_replication::{GroupId, NodeId};
 
 use super::ReportExtension;
+use super::expected_load::ExpectedLoad;
+use crate::catalog::CatalogState;
 
 const RECENT_WINDOW: Duration = Duration::from_secs(6);
 const MEAN_WINDOW: Duration = Duration::from_mins(5);
@@ -27,6 +29,15 @@ pub(crate) struct Demand {
     pub mean: f64,
     /// The decaying maximum of `recent`. It decides when read replicas are removed.
     pub peak: f64,
+    /// Estimated from the tables. It is 0 once the collection has a measured load.
+    pub expected: f64,
+}
+
+impl Demand {
+    /// Returns what a new replica must have the capacity for.
+    pub fn get_recent_or_expected(self) -> f64 {
+        self.recent.max(self.expected)
+    }
 }
 
 /// The catalog leader's estimates. They are not replicated, so a new leader starts again.
@@ -34,6 +45,7 @@ pub(crate) struct Demand {
 pub(crate) struct LoadHistory {
     /// The time that the estimates cover.
     pub duration: Duration,
+    pub(super) expected: ExpectedLoad,
     demands: BTreeMap<GroupId, Demand>,
     nodes: BTreeMap<NodeId, NodeCapacity>,
 }
@@ -47,11 +59,14 @@ struct NodeCapacity {
 
 impl LoadHistory {
     pub fn get_demand(&self, group_id: GroupId) -> Demand {
-        self.demands.get(&group_id).copied().unwrap_or_default()
+        Demand {
+            expected: self.expected.demands.get(&group_id).copied().unwrap_or(0.0),
+            ..self.demands.get(&group_id).copied().unwrap_or_default()
+        }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.demands.is_empty()
+        self.demands.is_empty() && self.expected.copyable_group_ids.is_empty()
     }
 
     /// A node that has not reported its cores counts as one reference core.
@@ -64,7 +79,12 @@ impl LoadHistory {
     }
 
     /// Adds the newest report of each live node, `elapsed` after the previous ones.
-    pub fn add_reports(&mut self, elapsed: Duration, reports: &[(NodeId, &ReportExtension)]) {
+    pub fn add_reports(
+        &mut self,
+        state: &CatalogState,
+        elapsed: Duration,
+        reports: &[(NodeId, &ReportExtension)],
+    ) {
         self.duration += elapsed;
         let mut cpu_by_group = BTreeMap::<GroupId, f64>::new();
         let mut log_costs_by_group = BTreeMap::<GroupId, Vec<(NodeId, f64)>>::new();
@@ -85,6 +105,12 @@ impl LoadHistory {
         }
         self.update_demands(elapsed, cpu_by_group);
         self.update_speeds(elapsed, log_costs_by_group.into_values());
+        self.expected = self.expected.compute_next(
+            state,
+            reports,
+            |node_id| self.get_capacity(node_id),
+            |group_id| self.get_demand(group_id).mean,
+        );
     }
 
     fn update_demands(&mut self, elapsed: Duration, mut cpu_by_group: BTreeMap<GroupId, f64>) {

@@ -4,6 +4,7 @@
 mod capacity;
 mod costs;
 mod divergence;
+mod expected_load;
 mod leaders;
 mod load;
 mod new_moves;

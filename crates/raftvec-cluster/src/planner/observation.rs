@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LoadHistory;
 use crate::catalog::{Group, Tombstone};
+use crate::size_meter::TableSummary;
 
 /// A node that has sent no heartbeat for this long is unreachable.
 pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -76,6 +77,9 @@ pub(crate) struct ReplicaExtension {
     /// See [`crate::ShardMachine::measure_resident_bytes`].
     #[prost(uint64, optional, tag = "4")]
     pub resident_mib: Option<u64>,
+    /// Since release 0.4.0.
+    #[prost(message, optional, tag = "5")]
+    pub tables: Option<TableSummary>,
 }
 
 impl NodeReport {

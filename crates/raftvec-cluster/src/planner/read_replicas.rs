@@ -2,7 +2,8 @@
 //!
 //! A shard's *outage utilization* is the share of their CPU that its reads would take on the replicas
 //! that survive the worst failure of a rack or a node. A shard gains read replicas while that is well
-//! above the utilization of the mean node, and loses them when it has stayed far below.
+//! above the utilization of the mean node, and loses them when it has stayed far below. Until a
+//! collection has a measured load, the same rule applies to its [expected](super::expected_load) one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use raftvec_replication::NodeId;
 
 use super::capacity::{CapacityTable, Purpose};
 use super::costs::{CostTable, Resources};
+use super::expected_load::EXPECTED_UTILIZATION;
 use super::load::Demand;
 use super::new_moves::MAX_MOVES_PER_TARGET;
 use super::placement::{NodeCounts, NodeSelector};
@@ -59,7 +61,7 @@ impl Planner<'_> {
         let mut shards: Vec<(f64, &CollectionRecord, &Group)> = Vec::new();
         for record in self.state.list_active_collections() {
             for group in record.shards.iter().filter(|group| !plan.has_move(group)) {
-                let demand = self.observations.load.get_demand(group.id).recent;
+                let demand = (self.observations.load.get_demand(group.id)).get_recent_or_expected();
                 shards.push((demand / group.list_members().count() as f64, record, group));
             }
         }
@@ -140,7 +142,11 @@ impl<'a> ReadReplicaPlanner<'a> {
         let capacity: f64 = usable_ids
             .map(|node_id| observations.load.get_capacity(node_id))
             .sum();
-        let (mut mean_utilization, mut joining_ids) = (Demand::default(), Vec::new());
+        let mut mean_utilization = Demand {
+            expected: EXPECTED_UTILIZATION,
+            ..Demand::default()
+        };
+        let mut joining_ids = Vec::new();
         for group in state.list_shard_groups() {
             let demand = observations.load.get_demand(group.id);
             mean_utilization.recent += demand.recent / capacity.max(1.0);
@@ -155,7 +161,7 @@ impl<'a> ReadReplicaPlanner<'a> {
         }
         let joining_limit = (state.nodes.len() / NODES_PER_JOINING_REPLICA).max(MIN_JOINING_LIMIT);
         let move_targets = state.list_shard_groups().filter_map(Group::get_move_target);
-        let costs = CostTable::new(state, observations, |demand| demand.recent);
+        let costs = CostTable::new(state, observations, Demand::get_recent_or_expected);
         Self {
             planner,
             selector: NodeSelector::new(state, costs, |node_id| {
@@ -193,7 +199,7 @@ impl<'a> ReadReplicaPlanner<'a> {
             && let Some(node_id) = self.find_unneeded_replica(group)
         {
             let reason = match group.read_replicas[&node_id].reason {
-                MoveReason::HighReadLoad => MoveReason::LowReadLoad,
+                MoveReason::HighReadLoad | MoveReason::ExpectedReadLoad => MoveReason::LowReadLoad,
                 reason => reason,
             };
             return self.remove_replica(group, node_id, reason);
@@ -210,7 +216,7 @@ impl<'a> ReadReplicaPlanner<'a> {
                 },
             );
             let replica = self.selector.costs.measure_replica(group);
-            self.selector.costs.add_replica(replica, target);
+            self.selector.costs.add_read_replica(replica, target);
             self.capacities.reserve_read_replica(group, target);
             self.incoming_counts.increment(target);
             self.remaining_addition_count -= 1;
@@ -265,30 +271,40 @@ impl<'a> ReadReplicaPlanner<'a> {
     }
 
     fn find_addition_reason(&self, group: &Group, min_count: usize) -> Option<MoveReason> {
+        let (state, observations) = (self.planner.state, self.planner.observations);
+        let is_overloaded = |select_demand| {
+            !state.is_balancing_paused()
+                && !self.is_outage_in_progress
+                && self.compute_load_ratio(group, &self.list_usable_members(group), select_demand)
+                    > 1.0
+        };
         let reason = if group.list_read_replicas().count() < min_count {
             MoveReason::MinReadReplicas
-        } else if !self.planner.state.is_balancing_paused()
-            && !self.is_outage_in_progress
-            && self.compute_load_ratio(group, &self.list_usable_members(group), |demand| {
-                demand.recent
-            }) > 1.0
-        {
+        } else if is_overloaded(|demand| demand.recent) {
             MoveReason::HighReadLoad
+        } else if state.extension.cluster_version >= raftvec_api::CLUSTER_VERSION_4
+            && (observations.load.expected.copyable_group_ids).contains(&group.id)
+            && is_overloaded(|demand| demand.expected)
+        {
+            MoveReason::ExpectedReadLoad
         } else {
             return None;
         };
-        // Copies share the rate of their busy donors. Fewer at a time relieve the shard sooner.
-        let observations = self.planner.observations;
         let serving_count = group
             .list_members()
             .filter(|&node_id| observations.is_serving(group, node_id))
             .count();
+        // Copies share the rate of their busy donors. Fewer at a time relieve the shard sooner.
+        let max_joining_count = match reason {
+            MoveReason::ExpectedReadLoad => serving_count,
+            _ => (serving_count / 2).max(1),
+        };
         // A voter's recovery needs the same donors, and restores the tolerance of failures.
         let is_recovering =
             |&voter: &NodeId| observations.is_live(voter) && !observations.is_serving(group, voter);
         let may_add = self.remaining_addition_count > 0
             && !group.voters.iter().any(is_recovering)
-            && group.list_members().count() < serving_count + (serving_count / 2).max(1)
+            && group.list_members().count() < serving_count + max_joining_count
             && self.planner.can_change_voters(group);
         may_add.then_some(reason)
     }
@@ -297,7 +313,8 @@ impl<'a> ReadReplicaPlanner<'a> {
     /// busy as the shard's replicas in an outage only shifts the problem, and copies slowly.
     fn find_target(&self, group: &Group, reason: MoveReason) -> Option<NodeId> {
         let (costs, members) = (&self.selector.costs, Vec::from_iter(group.list_members()));
-        let demand = self.planner.observations.load.get_demand(group.id).recent;
+        let load = &self.planner.observations.load;
+        let demand = load.get_demand(group.id).get_recent_or_expected();
         let replica = Resources {
             cpu: demand / (members.len() + 1) as f64,
             ..costs.measure_replica(group)
@@ -313,7 +330,9 @@ impl<'a> ReadReplicaPlanner<'a> {
                 && self
                     .capacities
                     .has_capacity(group, target, Purpose::Optional)
-                && (reason != MoveReason::HighReadLoad
+                && (reason != MoveReason::ExpectedReadLoad
+                    || !load.expected.indexing_node_ids.contains(&target))
+                && (reason == MoveReason::MinReadReplicas
                     || costs.compute_cpu_utilization(replica, target) < outage_utilization)
         };
         let rank_target = |target| {
@@ -328,7 +347,7 @@ impl<'a> ReadReplicaPlanner<'a> {
         targets.map(rank_target).min().map(|(.., target)| target)
     }
 
-    /// Both demands must be low. Otherwise the next plan could add the replica again.
+    /// All demands must be low. Otherwise the next plan could add the replica again.
     fn find_unneeded_replica(&self, group: &Group) -> Option<NodeId> {
         let (state, load) = (self.planner.state, &self.planner.observations.load);
         let may_follow_load = !state.is_balancing_paused() && load.duration >= MIN_HISTORY_DURATION;
@@ -336,11 +355,14 @@ impl<'a> ReadReplicaPlanner<'a> {
         let compute_remaining_ratio = |node_id| {
             let others =
                 Vec::from_iter(members.iter().copied().filter(|&member| member != node_id));
-            let recent_ratio = self.compute_load_ratio(group, &others, |demand| demand.recent);
-            (
-                recent_ratio.max(self.compute_load_ratio(group, &others, |demand| demand.peak)),
-                node_id,
-            )
+            let compute_ratio =
+                |select_demand| self.compute_load_ratio(group, &others, select_demand);
+            let mut ratio =
+                compute_ratio(|demand| demand.recent).max(compute_ratio(|demand| demand.peak));
+            if group.read_replicas[&node_id].reason == MoveReason::ExpectedReadLoad {
+                ratio = ratio.max(compute_ratio(|demand| demand.expected));
+            }
+            (ratio, node_id)
         };
         group
             .list_read_replicas()

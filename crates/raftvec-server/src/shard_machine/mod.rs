@@ -248,6 +248,17 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
             .collect()
     }
 
+    fn count_items_and_unindexed_vectors(&self) -> (u64, u64) {
+        (
+            self.shard.get_item_count(),
+            self.shard.count_unindexed_vectors(),
+        )
+    }
+
+    fn list_tenant_item_counts(&self) -> Vec<(String, u64)> {
+        self.shard.list_tenant_item_counts()
+    }
+
     fn is_override_pending(&self, epoch: u64) -> bool {
         /// Releases before 0.3.0 count epochs from 1, and their shards have served since those overrides.
         const MIN_CLOCK_EPOCH: u64 = 1 << 16;

@@ -66,6 +66,13 @@ impl Shard {
         statistics
     }
 
+    /// Returns the live items of each tenant.
+    pub fn list_tenant_item_counts(&self) -> Vec<(String, u64)> {
+        let view = self.published_view.load();
+        let tenants = view.tenants.iter();
+        (tenants.map(|(name, tenant)| (name.to_owned(), tenant.item_count))).collect()
+    }
+
     /// Returns [`ShardStatistics::unlinked_count`] in constant time.
     pub fn count_unindexed_vectors(&self) -> u64 {
         let view = self.published_view.load();

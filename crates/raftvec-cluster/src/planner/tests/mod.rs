@@ -1,3 +1,4 @@
+mod expected_load;
 mod layout;
 mod load;
 mod model;

@@ -13,6 +13,7 @@ use uuid::Uuid;
 use crate::catalog::{CATALOG_GROUP_ID, CatalogState, Command, Group, NodeRecord};
 use crate::encoding::Protobuf;
 use crate::planner::*;
+use crate::size_meter::TableSummary;
 
 pub const REPLACE_DELAY_S: u64 = 20;
 
@@ -41,6 +42,8 @@ pub struct ModelCluster {
     pub speeds: BTreeMap<NodeId, f64>,
     /// Overrides `shard_size_mib`.
     pub sizes_mib: BTreeMap<GroupId, u64>,
+    pub resident_mib: BTreeMap<GroupId, u64>,
+    pub tables: BTreeMap<GroupId, TableSummary>,
     pub planned_moves: Vec<PlannedMove>,
     pub load: Arc<LoadHistory>,
     raft_read_replicas: BTreeMap<GroupId, BTreeSet<NodeId>>,
@@ -78,6 +81,8 @@ impl ModelCluster {
             is_resizing: false,
             speeds: BTreeMap::new(),
             sizes_mib: BTreeMap::new(),
+            resident_mib: BTreeMap::new(),
+            tables: BTreeMap::new(),
             planned_moves: Vec::new(),
             load: Arc::default(),
             raft_read_replicas: BTreeMap::new(),
@@ -188,6 +193,10 @@ impl ModelCluster {
                 report
                     .replicas
                     .insert(group.id, self.create_replica_report(group, node_id));
+                if let Some(&resident_mib) = self.resident_mib.get(&group.id) {
+                    let replicas = &mut report.extension.replicas;
+                    replicas.entry(group.id).or_default().resident_mib = Some(resident_mib);
+                }
                 let read_replica_ids = self.list_raft_read_replicas(group);
                 if !read_replica_ids.is_empty() {
                     report

@@ -40,7 +40,7 @@ impl ModelCluster {
     }
 
     pub fn measure_load(&mut self) {
-        if self.demands.is_empty() && self.load.is_idle() {
+        if self.demands.is_empty() && self.tables.is_empty() && self.load.is_idle() {
             return;
         }
         let mut reports = BTreeMap::<NodeId, ReportExtension>::new();
@@ -60,7 +60,13 @@ impl ModelCluster {
                 .replicas
                 .insert(group_id, replica);
         }
+        for group in self.state.list_shard_groups() {
+            for voter in group.voters.iter().filter(|_| !self.tables.is_empty()) {
+                let replicas = &mut reports.entry(*voter).or_default().replicas;
+                replicas.entry(group.id).or_default().tables = self.tables.get(&group.id).cloned();
+            }
+        }
         let reports = Vec::from_iter(reports.iter().map(|(&node_id, report)| (node_id, report)));
-        Arc::make_mut(&mut self.load).add_reports(Duration::from_secs(1), &reports);
+        Arc::make_mut(&mut self.load).add_reports(&self.state, Duration::from_secs(1), &reports);
     }
 }
