@@ -114,6 +114,8 @@ impl<S: ShardMachine> Member<S> {
             visit(group_id, &report, &extension);
             if let Some(&quiescence_start_time) = quiescent_groups.get(&group_id)
                 && report.is_serving
+                // The copies for an expected load wait for these flags to clear.
+                && !(extension.tables.iter()).any(|tables| tables.is_loading || tables.is_indexing)
             {
                 let cached = CachedReport {
                     quiescence_start_time,

@@ -16,7 +16,9 @@ use crate::catalog::{CatalogState, Group, MoveReason};
 const VOTER_UTILIZATION: f64 = 0.01;
 /// A target's measured cost is multiplied by this, so that noise causes no move.
 const MOVE_MARGIN: f64 = 1.2;
-/// Adds to that factor for each peer beyond the limit of [`PeerTable`].
+/// A move must also gain this much, which is half of the least gain of a move for the voter counts.
+const MIN_MOVE_GAIN: f64 = VOTER_UTILIZATION * VOTER_UTILIZATION;
+/// Adds to [`MOVE_MARGIN`] for each peer beyond the limit of [`PeerTable`].
 const EXCESS_PEER_MARGIN: f64 = 0.1;
 
 /// What a replica uses, or what a node has.
@@ -51,6 +53,7 @@ impl Cost {
 
     fn add_margin(self, excess_peer_count: usize) -> f64 {
         self.count
+            + MIN_MOVE_GAIN
             + (self.cpu + self.memory)
                 * (MOVE_MARGIN + EXCESS_PEER_MARGIN * excess_peer_count as f64)
     }

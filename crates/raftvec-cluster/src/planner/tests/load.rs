@@ -281,6 +281,18 @@ fn large_shards_are_spread_by_their_bytes() {
 }
 
 #[test]
+fn sizes_that_are_negligible_for_the_nodes_move_no_voter() {
+    let mut cluster = ModelCluster::new(5, 1, 0);
+    cluster.create_collection(6, 3);
+    (cluster.memory_capacity_mib, cluster.free_disk_mib) = (100_000, 100_000);
+    for _ in 0..10 {
+        let choose_size = |group_id| (group_id, cluster.random.random_range(20..300));
+        cluster.sizes_mib = (1..=6).map(choose_size).collect();
+        assert_eq!(count_moves(&mut cluster, 10), 0);
+    }
+}
+
+#[test]
 fn swinging_sizes_move_no_voter_twice() {
     let mut cluster = ModelCluster::new(5, 1, 0);
     cluster.create_collection(6, 3);
