@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
@@ -17,8 +17,10 @@ use super::shards::MoveShards;
 
 /// Rows in one request, unless their size ends it earlier.
 const BATCH_ROW_COUNT: usize = 2_048;
-/// Batches of one source that are being read or written at a time.
-const CONCURRENT_BATCH_COUNT: usize = 2;
+/// Batches of one source that are being read or written at a time: two for each target, since each
+/// target gets only its part of a batch.
+const BATCH_COUNT_PER_TARGET: usize = 2;
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 const CONCURRENT_SOURCE_COUNT: usize = 2;
 /// The tenant is frozen after a round with at most this many changed rows.
 const MAX_FINAL_ROW_COUNT: usize = 1_000;
@@ -28,6 +30,8 @@ const MAX_SHRINKING_RATIO: f64 = 0.75;
 /// Applies while the tenant is not frozen. It covers an election, and a target's link backlog.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// A shorter copy does not throttle the tenant's writes.
+const THROTTLE_INTERVAL: Duration = Duration::from_millis(500);
 
 type States = Vec<(u32, PartitionState)>;
 
@@ -64,6 +68,22 @@ impl RowCopier {
         coordinator: &Coordinator,
         is_final: bool,
     ) -> Result<States> {
+        let throttles = (coordinator.list_sources().into_iter())
+            .map(|source| renew_throttle(shards, source, coordinator.get_move().layout_version));
+        tokio::select! {
+            result = self.run_rounds(shards, coordinator, is_final) => result,
+            _ = join_all(throttles), if !is_final && !coordinator.list_sources().is_empty() => {
+                unreachable!("renew_throttle never returns")
+            }
+        }
+    }
+
+    async fn run_rounds(
+        &mut self,
+        shards: &dyn MoveShards,
+        coordinator: &Coordinator,
+        is_final: bool,
+    ) -> Result<States> {
         for source in coordinator.list_sources() {
             self.sources.entry(source).or_default();
         }
@@ -85,6 +105,7 @@ impl RowCopier {
         };
         let mut previous_count = usize::MAX;
         loop {
+            let start_time = Instant::now();
             let copies = Vec::from_iter(
                 (self.sources.iter_mut())
                     .map(|(&source, copied)| round.copy_difference(source, copied)),
@@ -94,6 +115,16 @@ impl RowCopier {
                 .try_collect()
                 .await?;
             let row_count: usize = counts.iter().sum();
+            if row_count > MAX_FINAL_ROW_COUNT {
+                let (tenant, duration) = (&coordinator.get_move().tenant, start_time.elapsed());
+                tracing::info!(
+                    ?tenant,
+                    row_count,
+                    ?duration,
+                    is_final,
+                    "a round of a move ended"
+                );
+            }
             let is_shrinking = row_count as f64 <= MAX_SHRINKING_RATIO * previous_count as f64;
             if is_final || row_count <= MAX_FINAL_ROW_COUNT || !is_shrinking {
                 break;
@@ -134,7 +165,9 @@ impl Round<'_> {
                 .chunks(BATCH_ROW_COUNT)
                 .map(|keys| self.copy_batch(source, keys)),
         );
-        let mut batches = stream::iter(batches).buffered(CONCURRENT_BATCH_COUNT);
+        let batch_count = BATCH_COUNT_PER_TARGET * self.coordinator.list_targets().len();
+        let mut batches = stream::iter(batches)
+            .buffer_unordered(batch_count.clamp(1, MAX_CONCURRENT_BATCH_COUNT));
         while let Some(rows) = batches.try_next().await? {
             copied.rows.extend(rows);
         }
@@ -212,6 +245,17 @@ impl Round<'_> {
             COPY_TIMEOUT
         };
         retry_overload(timeout, call).await
+    }
+}
+
+/// Runs until it is dropped. Each row that the tenant writes during the copy is stored twice, and a bulk
+/// load could otherwise write as fast as the targets import.
+async fn renew_throttle(shards: &dyn MoveShards, source: u32, layout_version: u64) {
+    loop {
+        tokio::time::sleep(THROTTLE_INTERVAL).await;
+        if let Err(error) = shards.throttle_writes(source, layout_version).await {
+            tracing::debug!(source, %error, "cannot throttle the writes of a moving tenant");
+        }
     }
 }
 

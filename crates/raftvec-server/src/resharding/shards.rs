@@ -6,9 +6,11 @@ use async_trait::async_trait;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     Describe, Description, Error, ExportedRows, MoveStep, PartitionState, Result, RowExport,
-    read_request, read_response, require_field,
+    move_step, read_request, read_response, require_field,
 };
 use raftvec_client::{Client, ShardCaller};
+
+use super::STEP_TIMEOUT;
 
 /// The shards of the collection in which one tenant moves. Reads are linearizable.
 #[async_trait]
@@ -20,6 +22,11 @@ pub trait MoveShards: Sync {
         step: MoveStep,
         timeout: Duration,
     ) -> Result<(u32, PartitionState)>;
+
+    /// Asks a source's leader to limit the tenant's large writes. The default has no writes to limit.
+    async fn throttle_writes(&self, _shard_index: u32, _layout_version: u64) -> Result<()> {
+        Ok(())
+    }
 
     /// Evaluates a [`RowExport`] of the tenant.
     async fn export_rows(
@@ -62,6 +69,15 @@ impl MoveShards for RoutedShards {
             shard_index,
             *require_field("partition", response.partition)?,
         ))
+    }
+
+    async fn throttle_writes(&self, shard_index: u32, layout_version: u64) -> Result<()> {
+        let operation = Operation::MoveStep(MoveStep {
+            layout_version,
+            kind: Some(move_step::Kind::Throttle(true)),
+        });
+        let response = self.tenant.write(shard_index, &operation, STEP_TIMEOUT);
+        response.await.map(drop)
     }
 
     async fn export_rows(

@@ -20,7 +20,7 @@ use crate::resharding::{
 };
 use crate::scheduler::{Scheduler, has_inline_turn};
 use crate::shard_machine::command_scope::get_read_scope;
-use crate::write::admission::admit_write;
+use crate::write::admission::{admit_write, apply_move_throttle};
 use crate::write::deleted_writes::check_deleted_writes;
 use crate::write::record_quota::check_record_quota;
 use crate::write::write_driver::propose_write;
@@ -58,6 +58,9 @@ impl ShardService {
             let leader = shard.replica.get_leader();
             if leader != self.cluster.get_node_id() {
                 return Err(convert_propose_error(ProposeError::NotLeader { leader }));
+            }
+            if apply_move_throttle(&shard, &request) {
+                return Ok(WriteResponse::default());
             }
             let tenant = get_tenant(&request.target).to_owned();
             let commit = self.commit_write(shard.clone(), request);
