@@ -14,7 +14,7 @@ use crate::catalog::{
     CatalogState, CollectionRecord, Command, KeyedCommand, RequestId, ShardAddition, Tombstone,
 };
 use crate::encoding::Protobuf;
-use crate::planner::place_shards;
+use crate::planner::{place_added_shards, place_shards};
 use crate::retry::wait_until;
 
 const DEFAULT_REPLICATION_FACTOR: u32 = 3;
@@ -243,8 +243,16 @@ impl CatalogLeader {
         let nodes = state.nodes.iter();
         let live_nodes = nodes.filter(|&(&node_id, node)| is_live(node_id) && !node.is_draining);
         let voter_count = select_voter_count(spec.replication_factor, live_nodes.count())?;
-        let place_on = |is_eligible: &dyn Fn(NodeId) -> bool| {
-            place_shards(state, is_eligible, spec.shard_count, voter_count)
+        let is_addition = state.collections.contains_key(&spec.name);
+        let place_on = |is_eligible: &dyn Fn(NodeId) -> bool| match is_addition {
+            true => place_added_shards(
+                state,
+                &observations,
+                is_eligible,
+                spec.shard_count,
+                voter_count,
+            ),
+            false => place_shards(state, is_eligible, spec.shard_count, voter_count),
         };
         let mut full_node_ids = BTreeSet::new();
         while let Some(shard_voters) = place_on(&|id| has_space(id) && !full_node_ids.contains(&id))

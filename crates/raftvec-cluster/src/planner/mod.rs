@@ -29,7 +29,7 @@ pub(crate) use observation::{
     HEARTBEAT_TIMEOUT, Leadership, NodeObservation, NodeReport, Observations, ReplicaExtension,
     ReplicaReport, ReportExtension, SETTLING_TIME,
 };
-pub(crate) use placement::{place_shards, plan_cluster};
+pub(crate) use placement::{place_added_shards, place_shards, plan_cluster};
 
 /// A voter that does not serve this long after its node's start no longer counts as returning.
 const MAX_RETURN_DURATION: Duration = Duration::from_mins(10);

@@ -16,6 +16,11 @@ use super::peers::list_ordered_pairs;
 use crate::catalog::{CatalogState, NodeRecord};
 
 const LEADER_PASS_COUNT: usize = 16;
+/// So small that its cost only orders the nodes that have equally many voters, by their bytes.
+const ADDED_REPLICA: Resources = Resources {
+    cpu: 0.0,
+    memory_mib: 0.001,
+};
 
 /// A number of replicas or leaderships for each node.
 #[derive(Default)]
@@ -167,13 +172,13 @@ impl<'a> NodeSelector<'a> {
     }
 
     /// Chooses the voters of a new group, or returns `None` if there are too few candidates.
-    fn place_group(&mut self, voter_count: usize) -> Option<Vec<NodeId>> {
+    fn place_group(&mut self, replica: Resources, voter_count: usize) -> Option<Vec<NodeId>> {
         let mut voters = Vec::new();
         for _ in 0..voter_count {
             let target = *self
-                .rank_targets(Resources::default(), &voters, voter_count, None)
+                .rank_targets(replica, &voters, voter_count, None)
                 .first()?;
-            self.costs.add_voter(Resources::default(), target, &voters);
+            self.costs.add_voter(replica, target, &voters);
             voters.push(target);
         }
         Some(voters)
@@ -280,13 +285,50 @@ pub(crate) fn place_shards(
     replication_factor: u32,
 ) -> Option<Vec<Vec<NodeId>>> {
     // A new shard is empty and idle, so only the numbers of voters matter.
-    let observations = Observations::default();
-    let costs = CostTable::new(state, &observations, |demand| demand.mean);
+    let (observations, replica) = (&Observations::default(), Resources::default());
+    place_groups(
+        state,
+        observations,
+        replica,
+        is_live,
+        shard_count,
+        replication_factor,
+    )
+}
+
+/// Like [`place_shards`], for shards that a collection gains. Each is about to receive a large
+/// tenant's slice, so among nodes with equally many voters it gets those with the fewest bytes.
+pub(crate) fn place_added_shards(
+    state: &CatalogState,
+    observations: &Observations,
+    is_live: impl Fn(NodeId) -> bool,
+    shard_count: u32,
+    replication_factor: u32,
+) -> Option<Vec<Vec<NodeId>>> {
+    place_groups(
+        state,
+        observations,
+        ADDED_REPLICA,
+        is_live,
+        shard_count,
+        replication_factor,
+    )
+}
+
+fn place_groups(
+    state: &CatalogState,
+    observations: &Observations,
+    replica: Resources,
+    is_live: impl Fn(NodeId) -> bool,
+    shard_count: u32,
+    replication_factor: u32,
+) -> Option<Vec<Vec<NodeId>>> {
+    let costs = CostTable::new(state, observations, |demand| demand.mean);
     let mut selector = NodeSelector::new(state, costs, is_live);
     let mut leader_counts = LeaderCounts::from_state(state);
     let mut groups = Vec::new();
     for _ in 0..shard_count {
-        let mut voters = selector.place_group(replication_factor as usize)?;
+        let mut voters = selector.place_group(replica, replication_factor as usize)?;
         let leader_index = leader_counts.select_leader_index(&voters);
         voters.swap(0, leader_index);
         leader_counts.add_leader(voters[0]);

@@ -121,3 +121,20 @@ fn measure_capacity_by_target() {
         }
     }
 }
+
+#[test]
+fn added_shards_get_the_smallest_of_the_nodes_with_the_fewest_voters() {
+    let mut cluster = ModelCluster::new(3, 6, 0);
+    cluster.memory_capacity_mib = GROWTH_LIMIT_MIB;
+    cluster.create_collection(6, 3);
+    let groups = Vec::from_iter(cluster.state.list_shard_groups().cloned());
+    let sizes_mib = [900, 700, 100, 800, 200, 600];
+    cluster.sizes_mib = groups.iter().map(|group| group.id).zip(sizes_mib).collect();
+    let observations = cluster.observe_nodes();
+    let added = place_added_shards(&cluster.state, &observations, |_| true, 2, 3).unwrap();
+    let mut node_ids = added.concat();
+    let mut expected_ids = [groups[2].voters.clone(), groups[4].voters.clone()].concat();
+    node_ids.sort_unstable();
+    expected_ids.sort_unstable();
+    assert_eq!(node_ids, expected_ids);
+}

@@ -185,7 +185,7 @@ impl ModelCluster {
         node_ids.into_iter().flatten().copied().collect()
     }
 
-    fn observe_nodes(&self) -> Observations {
+    pub fn observe_nodes(&self) -> Observations {
         let mut reports = BTreeMap::<NodeId, NodeReport>::new();
         for group in self.state.list_groups() {
             for node_id in group.list_members() {
