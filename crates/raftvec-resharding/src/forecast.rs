@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use crate::CollectionLoad;
+use crate::{CollectionLoad, MoveEligibility};
 
 /// A collection is being loaded while it grows by its size in less than this time.
 const MAX_DOUBLING_TIME: Duration = Duration::from_mins(64);
@@ -86,6 +86,14 @@ impl LoadForecast {
         }
         let expected_count = u64::from(initial_shard_count).saturating_mul(target);
         let remaining_count = expected_count.saturating_sub(item_count) as f64;
+        // A split throttles its tenant and that tenant's clients, which distorts every share.
+        let is_splitting = tenants.iter().any(|tenant| {
+            tenant.move_eligibility == MoveEligibility::Moving && tenant.shard_indexes.len() > 1
+        });
+        let sample_weight = match is_splitting {
+            true => 0.0,
+            false => elapsed.div_duration_f64(elapsed + GROWTH_WINDOW),
+        };
         let previous_histories = std::mem::take(&mut self.histories);
         let expected_counts = tenants.iter().map(|tenant| {
             let size = tenant.item_count as f64;
@@ -100,8 +108,7 @@ impl LoadForecast {
             if let Some(previous) = previous_histories.get(&tenant.name) {
                 let sample = tenant.item_count.saturating_sub(previous.item_count) as f64 / growth;
                 let mean = previous.growth_share.unwrap_or(sample);
-                let growth_share =
-                    mean + (sample - mean) * elapsed.div_duration_f64(elapsed + GROWTH_WINDOW);
+                let growth_share = mean + (sample - mean) * sample_weight;
                 history.growth_share = Some(growth_share);
                 let is_proportional = size_share.max(sample)
                     <= MAX_PROPORTIONAL_SHARE.min(MAX_SHARE_RATIO * size_share.min(sample));

@@ -18,9 +18,17 @@ const SHARDS_PER_CONCURRENT_MOVE: usize = 4;
 /// Up to this many nodes, a collection gets one shard for each, so that placement can balance them.
 /// More nodes get one replica each: filling three times as many shards would move most rows.
 const MAX_NODE_COUNT_WITH_OWN_SHARD: usize = 16;
+/// A tenant that is split again during a load gains at least this many slices. Its shards have
+/// probably limited its growth, and each further split would copy all its rows.
+const MIN_REPEATED_SPLIT_GAIN: usize = 2;
 
 // Shares of the target.
 const SPLIT_SHARE: f64 = 1.5;
+/// During a load, a tenant is split if its slices are expected to exceed this. It is below
+/// [`SPLIT_SHARE`], because a saturated shard hides part of a tenant's demand. See journal 2130.
+const EARLY_SPLIT_SHARE: f64 = 1.3;
+/// A larger tenant is split only by its present size. Its copy would cost more than the split gains.
+const MAX_EARLY_SHARE: f64 = 2.0;
 const MERGE_SHARE: f64 = 0.25;
 /// A split adds shards rather than put a slice beside more than this of other tenants. Every read
 /// replica of the slice would have to hold those too.
@@ -105,7 +113,7 @@ enum Activity {
     Steady,
     /// The present ones during a bulk load.
     Loading,
-    /// Those that are expected at its end. They only cause splits.
+    /// Those that are expected at its end. They only cause splits, of every tenant that is not blocked.
     Forecast,
 }
 
@@ -134,7 +142,14 @@ impl CollectionLoad {
     pub fn create_loading_plan(self, expected_counts: &[u64]) -> Plan {
         let mut forecast = self.clone();
         for (tenant, &item_count) in forecast.tenants.iter_mut().zip(expected_counts) {
+            let is_due = tenant.get_slice_size() > self.scale_target(SPLIT_SHARE);
+            let is_early = (tenant.item_count as f64) < self.scale_target(MAX_EARLY_SHARE);
             tenant.item_count = item_count;
+            let is_expected = tenant.get_slice_size() > self.scale_target(EARLY_SPLIT_SHARE);
+            let should_split = is_due || (is_early && is_expected);
+            if !should_split && tenant.move_eligibility != MoveEligibility::Moving {
+                tenant.move_eligibility = MoveEligibility::Blocked;
+            }
         }
         match forecast.plan_changes(Activity::Forecast) {
             Plan::Moves(moves) if moves.is_empty() => self.plan_changes(Activity::Loading),
@@ -147,7 +162,7 @@ impl CollectionLoad {
         if self.node_count <= self.replication_factor {
             return Plan::Moves(Vec::new());
         }
-        let shard_count = self.compute_shard_count();
+        let shard_count = self.compute_shard_count(activity);
         if shard_count > self.shard_count && activity != Activity::Forecast {
             return Plan::AddShards(shard_count as u32);
         }
@@ -163,7 +178,7 @@ impl CollectionLoad {
             MIN_CONCURRENT_MOVE_COUNT.max(self.shard_count / SHARDS_PER_CONCURRENT_MOVE);
         for _ in running_count..max_count {
             let sizes = self.sum_shard_sizes();
-            match self.count_missing_shards(&sizes) {
+            match self.count_missing_shards(&sizes, activity) {
                 0 => {}
                 count if moves.is_empty() => {
                     return Plan::AddShards((self.shard_count + count) as u32);
@@ -194,10 +209,17 @@ impl CollectionLoad {
         share * self.target_item_count as f64
     }
 
-    fn compute_slice_count(&self, tenant: &TenantLoad) -> usize {
+    fn compute_slice_count(&self, tenant: &TenantLoad, activity: Activity) -> usize {
         let (current_count, slice_size) = (tenant.shard_indexes.len(), tenant.get_slice_size());
         let fitting_count = compute_slice_count(tenant.item_count, self.target_item_count);
         match tenant.move_eligibility {
+            MoveEligibility::Free | MoveEligibility::Pinned if activity == Activity::Forecast => {
+                match current_count {
+                    1 => fitting_count,
+                    _ => (fitting_count.max(current_count + MIN_REPEATED_SPLIT_GAIN))
+                        .min(MAX_SHARD_COUNT),
+                }
+            }
             MoveEligibility::Free | MoveEligibility::Pinned
                 if slice_size > self.scale_target(SPLIT_SHARE) =>
             {
@@ -211,10 +233,10 @@ impl CollectionLoad {
     }
 
     /// No shard is added that nothing could fill.
-    fn compute_shard_count(&self) -> usize {
+    fn compute_shard_count(&self, activity: Activity) -> usize {
         let item_count: u64 = self.tenants.iter().map(|tenant| tenant.item_count).sum();
         let tenants = self.tenants.iter().filter(|tenant| tenant.item_count > 0);
-        let slice_counts = tenants.map(|tenant| self.compute_slice_count(tenant));
+        let slice_counts = tenants.map(|tenant| self.compute_slice_count(tenant, activity));
         let count_by_size = item_count.div_ceil(self.target_item_count) as usize;
         let count_by_nodes = (self.node_count.min(MAX_NODE_COUNT_WITH_OWN_SHARD))
             .max(self.node_count.div_ceil(self.replication_factor))
@@ -224,11 +246,11 @@ impl CollectionLoad {
     }
 
     /// Returns how many more shards the due splits need, to give each slice one of its own.
-    fn count_missing_shards(&self, sizes: &[f64]) -> usize {
+    fn count_missing_shards(&self, sizes: &[f64], activity: Activity) -> usize {
         let (mut other_sizes, mut slice_count) = (sizes.to_vec(), 0);
         for tenant in &self.tenants {
-            if self.compute_slice_count(tenant) > tenant.shard_indexes.len() {
-                slice_count += self.compute_slice_count(tenant);
+            if self.compute_slice_count(tenant, activity) > tenant.shard_indexes.len() {
+                slice_count += self.compute_slice_count(tenant, activity);
                 other_sizes = tenant.subtract_slices(&other_sizes);
             }
         }
@@ -259,7 +281,7 @@ impl CollectionLoad {
 
     fn plan_resize(&self, sizes: &[f64], activity: Activity) -> Option<(usize, Vec<u32>, String)> {
         self.tenants.iter().enumerate().find_map(|(index, tenant)| {
-            let slice_count = self.compute_slice_count(tenant);
+            let slice_count = self.compute_slice_count(tenant, activity);
             let verb = match slice_count.cmp(&tenant.shard_indexes.len()) {
                 Ordering::Greater if activity == Activity::Forecast => "split by the expected size",
                 Ordering::Greater => "split",

@@ -175,7 +175,7 @@ impl Round<'_> {
         }
         // The status asks every node, so only a round that changes something reads it.
         let status = self.cluster.get_cluster_status().await?;
-        load.full_shards = find_full_shards(&status, self.collection)?;
+        load.full_shards = find_full_shards(&status, self.collection, expected_counts.is_some())?;
         load.node_count = status
             .nodes
             .iter()
@@ -291,8 +291,13 @@ fn select_idle_move_eligibility(
     }
 }
 
-/// Fails while a voter of the collection does not serve: its recovery needs the capacity more.
-fn find_full_shards(status: &ClusterStatus, collection: &Collection) -> Result<BTreeSet<u32>> {
+/// Fails while a voter of the collection does not serve: its recovery needs the capacity more. During
+/// a load, one that is catching up counts as serving, because the load itself makes followers lag.
+fn find_full_shards(
+    status: &ClusterStatus,
+    collection: &Collection,
+    is_loading: bool,
+) -> Result<BTreeSet<u32>> {
     let name = &require_field("spec", collection.spec.as_ref())?.name;
     let nodes = status.nodes.iter();
     let nodes: HashMap<_, _> = nodes
@@ -303,8 +308,9 @@ fn find_full_shards(status: &ClusterStatus, collection: &Collection) -> Result<B
         for node_id in &placement.node_ids {
             let node = nodes.get(node_id).filter(|node| {
                 (node.replicas.iter()).any(|replica| {
-                    (&replica.collection, replica.shard_index, &*replica.phase)
-                        == (name, shard_index, "serving")
+                    (&replica.collection, replica.shard_index) == (name, shard_index)
+                        && (replica.phase == "serving"
+                            || (is_loading && replica.phase == "catching_up"))
                 })
             });
             let node = node.ok_or_else(|| {

@@ -1,5 +1,7 @@
 //! The layout in which an undeclared load of 9,000 Zipf-distributed tenants ends, on 144 nodes.
 
+mod closed_loop;
+
 use std::time::Duration;
 
 use raftvec_api::limits::DEFAULT_TARGET_SHARD_ITEM_COUNT;
@@ -43,19 +45,50 @@ fn list_tenant_sizes(item_count: u64) -> Vec<u64> {
     weights.map(|weight| (weight * scale) as u64).collect()
 }
 
+fn create_empty_collection(tenant_count: usize, target_item_count: u64) -> CollectionLoad {
+    let create_tenant = |index: usize| TenantLoad {
+        name: index.to_string(),
+        item_count: 0,
+        shard_indexes: vec![get_home_shard(&index.to_string(), INITIAL_SHARD_COUNT)],
+        layout_version: 0,
+        min_shard_count: 1,
+        move_eligibility: MoveEligibility::Free,
+    };
+    CollectionLoad {
+        tenants: (0..tenant_count).map(create_tenant).collect(),
+        shard_count: INITIAL_SHARD_COUNT as usize,
+        full_shards: Default::default(),
+        node_count: 144,
+        replication_factor: 3,
+        target_item_count,
+    }
+}
+
 /// Returns the shard requests per query, if queries follow the tenants' `sizes`.
 fn compute_fan_out(sizes: &[u64], slice_counts: impl Iterator<Item = usize>) -> f64 {
     let weights = std::iter::zip(sizes, slice_counts).map(|(&size, count)| size * count as u64);
     weights.sum::<u64>() as f64 / sizes.iter().sum::<u64>() as f64
 }
 
-/// Applies the next moves, and returns how many items each copies.
-fn run_round(collection: &mut CollectionLoad, expected_counts: Option<&[u64]>) -> Vec<u64> {
-    let plan = match expected_counts {
+fn create_plan(collection: &CollectionLoad, expected_counts: Option<&[u64]>) -> Plan {
+    match expected_counts {
         Some(counts) => collection.clone().create_loading_plan(counts),
         None => collection.clone().create_plan(),
-    };
-    match plan {
+    }
+}
+
+/// Returns how many items the move copies.
+fn apply_move(tenant: &mut TenantLoad, shard_indexes: Vec<u32>) -> u64 {
+    let previous = std::mem::replace(&mut tenant.shard_indexes, shard_indexes);
+    match previous.len() == tenant.shard_indexes.len() {
+        true => tenant.item_count / previous.len() as u64,
+        false => tenant.item_count,
+    }
+}
+
+/// Applies the next moves, and returns how many items each copies.
+fn run_round(collection: &mut CollectionLoad, expected_counts: Option<&[u64]>) -> Vec<u64> {
+    match create_plan(collection, expected_counts) {
         Plan::AddShards(shard_count) => {
             collection.shard_count = shard_count as usize;
             run_round(collection, expected_counts)
@@ -63,14 +96,20 @@ fn run_round(collection: &mut CollectionLoad, expected_counts: Option<&[u64]>) -
         Plan::Moves(moves) => (moves.into_iter())
             .map(|(name, request)| {
                 let tenant = &mut collection.tenants[name.parse::<usize>().unwrap()];
-                let previous = std::mem::replace(&mut tenant.shard_indexes, request.shard_indexes);
-                match previous.len() == tenant.shard_indexes.len() {
-                    true => tenant.item_count / previous.len() as u64,
-                    false => tenant.item_count,
-                }
+                apply_move(tenant, request.shard_indexes)
             })
             .collect(),
     }
+}
+
+fn find_max_shard_size(collection: &CollectionLoad) -> u64 {
+    let mut sizes = vec![0; collection.shard_count];
+    for tenant in &collection.tenants {
+        for &index in &tenant.shard_indexes {
+            sizes[index as usize] += tenant.item_count / tenant.shard_indexes.len() as u64;
+        }
+    }
+    sizes.into_iter().max().unwrap()
 }
 
 struct Outcome {
@@ -118,22 +157,7 @@ impl BulkLoad {
 
     fn simulate_load(self) -> Outcome {
         let sizes = list_tenant_sizes(self.item_count);
-        let create_tenant = |index: usize| TenantLoad {
-            name: index.to_string(),
-            item_count: 0,
-            shard_indexes: vec![get_home_shard(&index.to_string(), INITIAL_SHARD_COUNT)],
-            layout_version: 0,
-            min_shard_count: 1,
-            move_eligibility: MoveEligibility::Free,
-        };
-        let mut collection = CollectionLoad {
-            tenants: (0..sizes.len()).map(create_tenant).collect(),
-            shard_count: INITIAL_SHARD_COUNT as usize,
-            full_shards: Default::default(),
-            node_count: 144,
-            replication_factor: 3,
-            target_item_count: self.target_item_count,
-        };
+        let mut collection = create_empty_collection(sizes.len(), self.target_item_count);
         let mut copied_counts = Vec::new();
         let (mut forecast, mut loading_round_count) = (LoadForecast::default(), 0);
         let mut forecast_counts = |collection: &CollectionLoad| {
@@ -255,17 +279,11 @@ fn measure_bulk_loads() {
             loading_round_count,
             settling_round_count,
         } = load.simulate_load();
-        let mut sizes = vec![0; collection.shard_count];
-        for tenant in &collection.tenants {
-            for &index in &tenant.shard_indexes {
-                sizes[index as usize] += tenant.item_count / tenant.shard_indexes.len() as u64;
-            }
-        }
         println!(
             "{load:?}: declared_fan_out={:.2} fan_out={fan_out:.2} copied={copied_share:.3} moves={move_count} loading_rounds={loading_round_count} settling_rounds={settling_round_count} shards={} largest={}",
             compute_declared_fan_out(load.item_count, load.target_item_count),
-            sizes.len(),
-            sizes.iter().max().unwrap(),
+            collection.shard_count,
+            find_max_shard_size(&collection),
         );
     }
 }
