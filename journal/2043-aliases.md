@@ -25,5 +25,4 @@ A late upsert recreated a customer after `delete_shard_key`, unless the collecti
 carried by moves, snapshots and backups. So `shards/delete` now sets it under either policy, also for a tenant that an upsert created.
 `DELETE R/tenants/{name}` still empties a tenant without marking it.
 
-A deletion in several steps sets the mark in its first entry, since the steps do not have the request. A tenant that `force-rejoin`
-quarantines loses the mark unless the policy is explicit.
+A deletion in several steps sets the mark in its first entry, since the steps do not have the request.

@@ -34,3 +34,4 @@ needs a UUID in an unrouted request.
 | `lookup_from` searched a generation with a vector of another model | The vector was labelled with the query's model. | Both generations are described first. Two recorded models must be equal. |
 | A replacement with over 32,768 matches on one shard applied on the others | Only the shard checked the limit. | The router counts on each shard, and sends an oversized part first, as for payload edits. Writes that pass the limit between the count and the apply still give 504. |
 | A deleted shard key that had left its home shard could not get another size | The home shard trusted the router's report of a deletion only with explicit tenants. | From cluster version 4 it always does. An earlier build of version 4 logged such a report without explicit tenants only in a race with a change of the policy. |
+| A deleted shard key lost its mark in a quarantine | The same condition on the policy | The same. If `force-rejoin` also lost the end of explicit tenants, an empty tenant may keep an old mark until `PUT shards`, which is the safer error. |

@@ -108,7 +108,7 @@ impl State {
         };
         let state = Cutover {
             active_generations,
-            is_deleted: cutover.is_deleted && self.view.has_explicit_tenants,
+            is_deleted: cutover.is_deleted && self.view.supports_deletion_marks(),
             ..Cutover::default()
         };
         self.promote_staging(name, &state)

@@ -21,6 +21,11 @@ impl View {
         deletion.prevents_revival && self.format_version >= CLUSTER_VERSION_4
     }
 
+    /// Returns whether a tenant can be marked as deleted.
+    pub(super) fn supports_deletion_marks(&self) -> bool {
+        self.has_explicit_tenants || self.format_version >= CLUSTER_VERSION_4
+    }
+
     /// Only a creation clears the mark, since an upsert need not reach all the tenant's shards.
     ///
     /// Items that the remainder of a deletion has left were written after the tenant was created again.
@@ -172,7 +177,7 @@ impl View {
             return self.get_tenant(name).extension.is_deleted;
         }
         let mut recent_layouts = layout.previous.last().into_iter().chain([&layout]);
-        (self.has_explicit_tenants || self.format_version >= CLUSTER_VERSION_4)
+        self.supports_deletion_marks()
             && recent_layouts.any(|recent| Some(recent.version) == deleted_layout_version)
     }
 

@@ -424,3 +424,45 @@ fn absence_marker_is_invalid_after_a_move_and_a_move_back() {
         assert_invalid_marker(collection.select_moved_tenant(shard_index as usize), 7);
     }
 }
+
+#[test]
+fn deleted_shard_key_stays_deleted_through_a_quarantine() {
+    use quarantine_action::Kind;
+    let mut config = create_config(&["v1"]);
+    config.spec.multi_tenant = true;
+    let mut shard = Replica::from_config(config);
+    shard.select_tenant(TENANT).write(upsert_ids([1], &["v1"]));
+    shard.write(Write::DeleteTenant(DeleteTenant {
+        remainder: None,
+        prevents_revival: true,
+    }));
+    let adoption = CopyAdoption {
+        cutover: Some(Cutover {
+            is_deleted: true,
+            ..Cutover::default()
+        }),
+        kept_partition: PartitionKind::Visible.into(),
+        is_member: true,
+        ..CopyAdoption::default()
+    };
+    for kind in [
+        Kind::Fence(true),
+        Kind::Adopt(adoption),
+        Kind::Release(Default::default()),
+    ] {
+        let step = QuarantineStep {
+            fence_id: 1,
+            actions: [(TENANT.to_owned(), QuarantineAction { kind: Some(kind) })].into(),
+        };
+        let step = MoveStep {
+            kind: Some(move_step::Kind::Quarantine(step)),
+            ..MoveStep::default()
+        };
+        (shard
+            .select_tenant("")
+            .try_write_with_id(Write::MoveStep(step), None))
+        .unwrap();
+    }
+    shard.select_tenant(TENANT);
+    shard.assert_refused(upsert_ids([2], &["v1"]), ErrorCode::NotFound);
+}
