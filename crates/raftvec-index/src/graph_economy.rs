@@ -6,10 +6,14 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicUsize};
 
+use serde::{Deserialize, Serialize};
+
 /// A search uses the cells until this many of its class have been measured.
 const MIN_SAMPLE_COUNT: u32 = 4;
 /// A mean follows about this many searches.
 const MAX_SAMPLE_COUNT: u32 = 32;
+/// A search that reads every code twice costs a quarter of this.
+const MAX_COST_PER_SLOT: f32 = 100.0;
 /// A graph makes queries about as cheap as cells do here, and a third as dear at the second size (journal 1923).
 const DEFAULT_MIN_ROW_COUNT: usize = 100_000;
 const DEFAULT_EAGER_ROW_COUNT: usize = 500_000;
@@ -84,6 +88,10 @@ struct MeanCost {
     sample_count: AtomicU32,
 }
 
+/// The index of each measured [`QueryClass`], and its mean cost per slot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedCellCosts(Vec<(usize, f32)>);
+
 #[derive(Default)]
 pub(crate) struct GraphEconomy {
     /// By class. Most tables are too small to need them.
@@ -112,6 +120,29 @@ impl GraphEconomy {
         let new = old + (cost as f32 / slot_count.max(1) as f32 - old) / count as f32;
         mean.cost_per_slot.store(new.to_bits(), Relaxed);
         mean.sample_count.store(count, Relaxed);
+    }
+
+    pub fn capture_cell_costs(&self) -> SavedCellCosts {
+        let means = self.cell_costs.get().into_iter().flatten().enumerate();
+        let measured =
+            means.filter(|(_, mean)| mean.sample_count.load(Relaxed) >= MIN_SAMPLE_COUNT);
+        let read_cost = |mean: &MeanCost| f32::from_bits(mean.cost_per_slot.load(Relaxed));
+        SavedCellCosts(Vec::from_iter(
+            measured.map(|(index, mean)| (index, read_cost(mean))),
+        ))
+    }
+
+    /// A class whose saved values are out of range stays unmeasured.
+    pub fn restore_cell_costs(&self, SavedCellCosts(costs): SavedCellCosts) {
+        for (index, cost_per_slot) in costs {
+            if index < FILTER_CLASS_COUNT * K_CLASS_COUNT
+                && (0.0..=MAX_COST_PER_SLOT).contains(&cost_per_slot)
+            {
+                let mean = self.get_mean(QueryClass(index));
+                mean.cost_per_slot.store(cost_per_slot.to_bits(), Relaxed);
+                mean.sample_count.store(MIN_SAMPLE_COUNT, Relaxed);
+            }
+        }
     }
 
     /// Returns the new balance.

@@ -1,7 +1,7 @@
 //! Compares a sample of a table's graph searches with scans, so that the graph answers only the classes of
 //! real queries for which it is verified to reach the promised recall (journal 1900).
 //!
-//! An audited query gets the scan's results. Nothing is saved: a loaded table starts with new classes.
+//! An audited query gets the scan's results.
 
 mod budget;
 #[cfg(test)]
@@ -13,6 +13,7 @@ pub(crate) use budget::AuditBudget;
 use budget::{AuditCharge, Urgency};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::metric::{Metric, Neighbor};
 
@@ -43,8 +44,8 @@ const SLOW_SCAN_TIME: Duration = Duration::from_millis(20);
 const SLOW_AUDIT_INTERVAL: u32 = 200;
 const DISTANCE_CLASSES_PER_OCTAVE: f32 = 4.0;
 
-/// Queries whose recall is verified together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Queries whose recall is verified together. Its fields are part of the file format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct AuditClass {
     k_class: u8,
     is_filtered: bool,
@@ -66,10 +67,12 @@ impl AuditClass {
     }
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct ClassState {
     deficit: f32,
     margin_exponent: f32,
     /// The queries since the last audit.
+    #[serde(skip)]
     unaudited_count: u32,
 }
 
@@ -121,7 +124,11 @@ impl SearchPlan {
     }
 }
 
-/// Only searches take its lock.
+/// The classes of an [`Audit`], in ascending order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedAudit(Vec<(AuditClass, ClassState)>);
+
+/// Only searches take its lock, and a save while it copies the classes.
 #[derive(Default)]
 pub(crate) struct Audit(Mutex<HashMap<AuditClass, ClassState>>);
 
@@ -154,6 +161,21 @@ impl Audit {
         state.margin_exponent = (state.margin_exponent
             + MARGIN_GAIN * (miss_share - TARGET_MISS_SHARE))
             .clamp(MIN_MARGIN_EXPONENT, MAX_MARGIN_EXPONENT);
+    }
+
+    pub fn capture_classes(&self) -> SavedAudit {
+        let mut classes = Vec::from_iter(self.0.lock().clone());
+        classes.sort_unstable_by_key(|&(class, _)| class);
+        SavedAudit(classes)
+    }
+
+    /// A class whose saved values are out of range stays new.
+    pub fn restore_classes(&self, SavedAudit(mut classes): SavedAudit) {
+        classes.retain(|(_, state)| {
+            (0.0..=MAX_DEFICIT).contains(&state.deficit)
+                && (MIN_MARGIN_EXPONENT..=MAX_MARGIN_EXPONENT).contains(&state.margin_exponent)
+        });
+        self.0.lock().extend(classes);
     }
 
     pub fn get_memory_bytes(&self) -> usize {

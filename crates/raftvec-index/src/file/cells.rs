@@ -115,10 +115,11 @@ impl CellHeader {
         Ok(header)
     }
 
-    /// Gives `tables`, whose slots are loaded, their cells from `root`. Returns where their blobs are.
+    /// Gives `tables`, whose slots are loaded, their cells from the start of `root`, which it removes.
+    /// Returns where their blobs are.
     pub fn load_cells(
         &self,
-        (config, root): (IndexConfig, &[u8]),
+        (config, root): (IndexConfig, &mut &[u8]),
         tables: &[&Arc<Table>],
         store: &impl FileStore,
         may_keep_files: bool,
@@ -135,8 +136,12 @@ impl CellHeader {
             table.slots.searchable.intersect_words(0, &mut words);
             words
         }));
-        let LoadedCells { indexes, history } =
-            CellFiles::load(config, root, store, &live_slots, may_keep_files)?;
+        let LoadedCells {
+            indexes,
+            history,
+            root_length,
+        } = CellFiles::load(config, root, store, &live_slots, may_keep_files)?;
+        *root = &root[root_length..];
         (tables.into_par_iter().zip(indexes)).try_for_each(|((table, parts), index)| {
             let row_count = table.cells.get_or_init(|| index).get_statistics().row_count;
             let mut state = table.state.lock();

@@ -12,6 +12,7 @@ use super::cells::{CellHeader, TableParts};
 use super::decode::BlockDecoder;
 use super::extension::{TableExtension, restore_extension};
 use super::layout::Layout;
+use super::query_statistics::QueryStatistics;
 use super::read::read_blocks;
 use super::save::{Checkpoint, SaveHistory};
 use super::section::strip_signature;
@@ -69,7 +70,7 @@ pub(crate) fn load_tenants(
     let ordered_tables =
         Vec::from_iter((root.tables.iter()).map(|header| &tables.0[&header.table_id].1));
     let cells = cell_header.load_cells(
-        (root.config, bytes),
+        (root.config, &mut bytes),
         &ordered_tables,
         store,
         may_keep_files,
@@ -80,6 +81,13 @@ pub(crate) fn load_tenants(
         if header.has_graph {
             let table = &tables.0[&header.table_id].1;
             restore_extension(table, extension);
+        }
+    }
+    let statistics = QueryStatistics::parse_list(bytes, root.tables.len())?;
+    for (statistics, table) in statistics.into_iter().zip(ordered_tables) {
+        // No audit has verified a graph that has lost nodes.
+        if !lost_counts.contains_key(&table.id) {
+            statistics.restore_table(table);
         }
     }
     tenants.retain(|(_, tenant)| {

@@ -12,6 +12,7 @@ mod encode;
 mod extension;
 mod layout;
 mod load;
+mod query_statistics;
 mod read;
 mod save;
 mod section;

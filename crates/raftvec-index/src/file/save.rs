@@ -11,6 +11,7 @@ use super::cells::{CapturedCells, CellHeader, TableParts, save_cells};
 use super::encode::{TableEncoder, TakenChanges};
 use super::extension::TableExtension;
 use super::layout::{Layout, select_small_files};
+use super::query_statistics::QueryStatistics;
 use super::section::{Section, SectionWriter, parse_sections};
 use super::{CELL_ROOT_SIGNATURE, Content, FileId, FileStore, Root, SIGNATURE};
 use crate::cells::{CellFiles, SavedCells};
@@ -212,6 +213,9 @@ impl IndexCapture {
         let cells = cells.map_or_else(CellFiles::default, |cells| {
             saved.root = CELL_ROOT_SIGNATURE.to_vec();
             saved.cell_root = CellHeader::encode(parts, &cells);
+            let tables = self.tables.iter();
+            let statistics = tables.map(|captured| QueryStatistics::new(&captured.table));
+            append_value(&mut saved.cell_root, &Vec::from_iter(statistics));
             saved.cell_files = cells.files;
             cells.history
         });

@@ -89,6 +89,27 @@ fn queries_in_another_language_are_answered_also_after_many_others_and_after_a_r
 }
 
 #[test]
+fn restarted_table_neither_scans_for_verified_queries_nor_trusts_the_graph_for_failed_ones() {
+    let (mut passages, fixture) = Passages::build_with_graph(4);
+    let [verified, failed] = [0, 1].map(|shift| passages.sample_queries(300, shift));
+    let count_scans = |fixture: &Fixture, queries: &[Vec<f32>]| {
+        let old_count = fixture.index.get_scan_count();
+        for query in queries {
+            fixture.search(query, 1, None);
+        }
+        fixture.index.get_scan_count() - old_count
+    };
+    for queries in [&verified, &failed] {
+        count_scans(&fixture, queries);
+    }
+    let restarted = fixture.reload();
+    restarted.index.set_graph_threshold(PASSAGE_COUNT / 4);
+    let counts = [&verified, &failed]
+        .map(|queries| [&fixture, &restarted].map(|fixture| count_scans(fixture, &queries[..4])));
+    assert_eq!(counts, [[0, 0], [4, 4]]);
+}
+
+#[test]
 fn translations_that_the_graph_lacks_are_all_found() {
     const TRANSLATION_COUNT: usize = 6000;
     let (mut passages, mut fixture) = Passages::build_with_graph(2);

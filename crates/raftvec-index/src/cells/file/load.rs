@@ -36,17 +36,18 @@ impl CellFiles {
     /// Fails if the root or a readable file is malformed, or was saved with another `config`.
     pub fn load(
         config: IndexConfig,
-        mut root: &[u8],
+        root: &[u8],
         store: &impl FileStore,
         live_slots: &[Vec<u64>],
         may_keep_files: bool,
     ) -> Result<LoadedCells, LoadError> {
+        let (mut remaining, total_length) = (root, root.len());
         check_equal(
             "signature",
-            take_bytes(&mut root, SIGNATURE.len())?,
+            take_bytes(&mut remaining, SIGNATURE.len())?,
             SIGNATURE,
         )?;
-        let root: Root = take_value(&mut root)?;
+        let root: Root = take_value(&mut remaining)?;
         check_equal("config", root.config, config)?;
         check_equal("table count", root.tables.len(), live_slots.len())?;
         let files = root.files.par_iter();
@@ -70,6 +71,7 @@ impl CellFiles {
         Ok(LoadedCells {
             indexes: indexes.collect::<LoadResult<_>>()?,
             history,
+            root_length: total_length - remaining.len(),
         })
     }
 }

@@ -50,6 +50,8 @@ pub struct LoadedCells {
     pub indexes: Vec<CellIndex>,
     /// For the next save.
     pub history: CellFiles,
+    /// The bytes of the root. The caller may have appended others.
+    pub root_length: usize,
 }
 
 #[derive(Serialize, Deserialize)]
