@@ -25,8 +25,8 @@ pub(super) struct TableExtension {
 }
 
 impl TableExtension {
-    /// Returns `None` if the table has no calibration of this release. After a load, all its rows are
-    /// then checked and calibrated.
+    /// Returns `None` if the table has no calibration of this release. After a load, it is then
+    /// calibrated, and unless it has cells and no earlier calibration, all its rows are checked first.
     pub fn new(state: &TableState) -> Option<Self> {
         if state.calibrations.lacks_profiles {
             return None;
@@ -68,6 +68,15 @@ pub(super) fn restore_extension(table: &Table, extension: Option<TableExtension>
             deferred: list_rows(&extension.deferred_slots),
             norm_limit: extension.norm_limit,
         },
+        // The first calibration checks a sample of the edges, as it would have without the restart.
+        None if state.has_complete_cells
+            && state.calibrations.get_probe_calibration().is_none() =>
+        {
+            UncoveredRows {
+                unscreened: list_rows(&Vec::from_iter(0..state.slot_count)),
+                ..UncoveredRows::default()
+            }
+        }
         None => {
             let slots =
                 Vec::from_iter((0..state.slot_count).filter(|&slot| source.is_linked(slot)));

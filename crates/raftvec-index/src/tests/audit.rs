@@ -127,6 +127,28 @@ fn translations_that_the_graph_lacks_are_all_found() {
 }
 
 #[test]
+fn graph_that_is_loaded_before_its_first_calibration_needs_no_check_of_every_row() {
+    const ROW_COUNT: usize = 12_000;
+    let mut generator = Generator::new(48, 5);
+    let mut fixture = Fixture::with_cells(48, Metric::Cosine);
+    fixture.index.set_graph_threshold(ROW_COUNT / 2);
+    fixture.append_vectors(generator.sample_clustered(ROW_COUNT));
+    let table = fixture.get_current_table();
+    while !table.state.lock().has_graph || table.state.lock().get_unlinked_count() > 0 {
+        assert!(fixture.index.run_maintenance(&fixture.rows));
+    }
+    assert!(!table.state.lock().calibrations.allows_graph_search());
+    let restarted = fixture.reload();
+    restarted.index.set_graph_threshold(ROW_COUNT / 2);
+    let table = restarted.get_current_table();
+    assert!(table.state.lock().unchecked.is_empty());
+    assert_eq!(table.state.lock().uncovered.count_rows(), ROW_COUNT);
+    restarted.finish_maintenance();
+    restarted.assert_recall(&generator.sample_clustered(200), 10, None);
+    assert!(restarted.index.get_statistics().graph_search_count > 100);
+}
+
+#[test]
 fn rows_that_await_a_screening_are_found_and_only_the_newest_are_scanned() {
     const ROW_COUNT: usize = 20_000;
     let mut generator = Generator::new(48, 3);
