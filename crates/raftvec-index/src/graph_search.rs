@@ -200,15 +200,13 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
 
     fn get_calibrated_effort(&self, rank: usize, features: QueryFeatures) -> Option<SearchEffort> {
         let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
-        // Audits replace the reserve for the changes that no measurement has seen.
-        let change_count = u64::from(!self.is_audited) * self.counters.change_count;
-        let get_effort = if self.effective_k < self.k {
-            Calibrations::get_merged_effort
-        } else {
-            Calibrations::get_effort
-        };
+        let change_count = (!self.is_audited).then_some(self.counters.change_count);
         let effective_rank = self.compute_effective_rank(rank);
-        let mut effort = get_effort(self.calibrations, effective_rank, features, change_count)?;
+        let mut effort = if self.effective_k < self.k {
+            (self.calibrations).get_merged_effort(effective_rank, features, change_count)
+        } else {
+            (self.calibrations).get_effort(effective_rank, features, change_count)
+        }?;
         effort.mean_width = effort.mean_width.max(rank as f32);
         let audit_factor = self.plan.map_or(1.0, |plan| plan.margin_factor);
         Some(effort.scale_margin(factor * audit_factor))

@@ -187,6 +187,12 @@ pub(crate) struct ProbeCalibration {
 }
 
 impl ProbeCalibration {
+    /// Returns whether a row with `features` would count toward a new topic in a screening.
+    fn is_extreme(&self, features: QueryFeatures) -> bool {
+        let signals = (features.get_region_signals().into_iter()).chain([features.distance_ratio]);
+        (signals.zip(self.signal_thresholds)).any(|(signal, threshold)| signal > threshold)
+    }
+
     /// Returns the number of stored rows that are probes.
     pub fn get_probe_count(&self) -> usize {
         if self.is_provisional {
@@ -240,13 +246,16 @@ pub(crate) struct Calibrations {
 
 impl Calibrations {
     /// Returns `None` if the query must scan, as every query does before the first calibration.
+    ///
+    /// `change_count` is `None` if audits verify the search. They replace the reserves for the changes
+    /// that no measurement has seen.
     pub fn get_effort(
         &self,
         k: usize,
         features: QueryFeatures,
-        change_count: u64,
+        change_count: impl Into<Option<u64>>,
     ) -> Option<SearchEffort> {
-        self.compute_effort(k, features, change_count, 1.0)
+        self.compute_effort(k, features, change_count.into(), 1.0)
     }
 
     /// Like `get_effort`, if the nearest `k` rows are merged with other shards' into ten or more.
@@ -254,7 +263,7 @@ impl Calibrations {
         &self,
         k: usize,
         features: QueryFeatures,
-        change_count: u64,
+        change_count: impl Into<Option<u64>>,
     ) -> Option<SearchEffort> {
         let base_k = CALIBRATED_KS[SAMPLED_K_INDEX];
         if k > MERGED_K {
@@ -263,7 +272,7 @@ impl Calibrations {
         let factor = self.probes.as_ref()?.merged_factor;
         Some(SearchEffort {
             rank: MERGED_K,
-            ..self.compute_effort(base_k, features, change_count, factor)?
+            ..self.compute_effort(base_k, features, change_count.into(), factor)?
         })
     }
 
@@ -272,7 +281,7 @@ impl Calibrations {
         &self,
         k: usize,
         features: QueryFeatures,
-        change_count: u64,
+        change_count: Option<u64>,
         inner_factor: f32,
     ) -> Option<SearchEffort> {
         let probes = self.probes.as_ref()?;
@@ -306,9 +315,11 @@ impl Calibrations {
         // Searches for fewer than ten results take the same steps, but their recall is noisier.
         if k < CALIBRATED_KS[SAMPLED_K_INDEX] {
             effort.margin = get_margin(probes.profiles[0].as_ref()?).max(get_margin(sampled));
-        } else if has_new_topic {
+        } else if has_new_topic && (change_count.is_some() || probes.is_extreme(features)) {
+            // This doubles a filtered beam, so audits replace it for ordinary queries (journal 2160).
             effort.margin = effort.margin.max(get_margin(sampled));
         }
+        let change_count = change_count.unwrap_or(0);
         effort.mean_width *= estimate_width_factor(inner_factor);
         let age = probes.version.get_age(change_count);
         let results = self.queries.iter().chain(&self.recent_rows);
