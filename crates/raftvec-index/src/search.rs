@@ -145,6 +145,9 @@ impl<R: RowSource> TableSearch<'_, R> {
         };
         let Some((collector, plan)) = from_graph.zip(plan) else {
             self.count_search(false);
+            if let Some(plan) = plan {
+                table.audit.record_abandoned_search(plan);
+            }
             return scan_rows().map(|(neighbors, cost)| (neighbors, graph_cost + cost));
         };
         self.count_search(plan.is_trusted);

@@ -163,6 +163,16 @@ impl Audit {
             .clamp(MIN_MARGIN_EXPONENT, MAX_MARGIN_EXPONENT);
     }
 
+    /// Lowers a raised margin after the search of `plan` has given way to a scan. Such a search is never audited,
+    /// so a class whose raised beams all cost more than a scan would otherwise scan forever (journal 2160).
+    pub fn record_abandoned_search(&self, plan: SearchPlan) {
+        if let Some(state) = self.0.lock().get_mut(&plan.class)
+            && state.margin_exponent > 0.0
+        {
+            state.margin_exponent -= MARGIN_GAIN * TARGET_MISS_SHARE;
+        }
+    }
+
     pub fn capture_classes(&self) -> SavedAudit {
         let mut classes = Vec::from_iter(self.0.lock().clone());
         classes.sort_unstable_by_key(|&(class, _)| class);

@@ -81,6 +81,22 @@ fn class_scans_within_a_second_of_a_shift_and_returns_to_the_graph_after_it() {
 }
 
 #[test]
+fn abandoned_searches_lower_a_raised_margin_and_verify_nothing() {
+    let (audit, class) = (Audit::default(), AuditClass::new(1, false, true, 1.0));
+    let plan_search = || audit.plan_search(class).unwrap();
+    for _ in 0..2 {
+        audit.record_audit(plan_search(), 1.0);
+    }
+    let old_plan = plan_search();
+    assert!(old_plan.margin_factor > 1.7);
+    for _ in 0..100 {
+        audit.record_abandoned_search(plan_search());
+    }
+    let plan = plan_search();
+    assert_eq!((plan.margin_factor, plan.deficit), (1.0, old_plan.deficit));
+}
+
+#[test]
 fn miss_share_treats_equal_scores_as_interchangeable() {
     let create_neighbors = |first_row, scores: [f32; 4]| {
         Vec::from_iter(
