@@ -7,7 +7,8 @@
 //! leader without abandoning a leader that is only slow.
 //!
 //! The hedge of a lookup, and the attempts that follow a read's refusal for overload, are paid from
-//! the client's budget. The failover from a silent, dead or recovering replica is free.
+//! the client's budget. The failover from a silent, dead or recovering replica is free. A hedge to an
+//! idle node is sent earlier, and paid from the shard's own reserve.
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::attempts::selection::Destination;
 use crate::replicas::batching::Dispatch;
-use crate::replicas::hedging::HedgePolicy;
+use crate::replicas::hedging::{HedgePolicy, MAX_IDLE_QUEUE_DELAY};
 use crate::replicas::replica::{Health, InFlightRequest, Replica};
 use crate::routing::deadline::CallDeadline;
 use crate::routing::{Route, ShardState};
@@ -76,6 +77,8 @@ pub(crate) struct ShardCall<'a> {
     has_failed_round: bool,
     start_time: Instant,
     next_attempt_time: Instant,
+    /// When the last attempt of a lookup may be hedged on an idle node.
+    early_hedge_time: Option<Instant>,
     /// Replicas with a running attempt, oldest first.
     pending_replicas: Vec<Arc<Replica>>,
     /// Nodes that have failed in this round.
@@ -103,6 +106,7 @@ impl<'a> ShardCall<'a> {
             has_failed_round: false,
             start_time: now,
             next_attempt_time: now,
+            early_hedge_time: None,
             pending_replicas: Vec::new(),
             failed_node_ids: Vec::new(),
             last_error: None,
@@ -185,7 +189,8 @@ impl<'a> ShardCall<'a> {
         // Most calls end during this sleep, and then need no other timer.
         if let Some((primary, send_time)) = &self.primary {
             let ping_time = *send_time + primary.host.health.get_ping_delay();
-            sleep_until(ping_time.min(self.next_attempt_time).min(retry_deadline)).await;
+            let hedge_time = self.early_hedge_time.unwrap_or(self.next_attempt_time);
+            sleep_until(ping_time.min(hedge_time).min(retry_deadline)).await;
         }
         let wait = Box::pin(timeout_at(retry_deadline, self.wait_for_next_attempt()));
         wait.await.is_ok() && Instant::now() < retry_deadline
@@ -218,9 +223,15 @@ impl<'a> ShardCall<'a> {
             return;
         }
         let pay_for_hedge = async {
+            if let Some(early_hedge_time) = self.early_hedge_time {
+                sleep_until(early_hedge_time).await;
+                if self.try_pay_from_reserve() {
+                    return false;
+                }
+            }
             sleep_until(self.next_attempt_time).await;
             // Without an untried replica the round ends, which costs nothing.
-            while self.find_untried_replica().is_some() {
+            while self.find_untried_replica().is_some() && !self.try_pay_from_reserve() {
                 if self.try_pay_for_attempt() {
                     return true;
                 }
@@ -249,6 +260,15 @@ impl<'a> ShardCall<'a> {
             && self.route.topology.attempt_budget.try_withdraw()
     }
 
+    /// Returns whether the next replica responds and is idle, and the shard's reserve has paid for it.
+    fn try_pay_from_reserve(&self) -> bool {
+        self.find_untried_replica().is_some_and(|replica| {
+            replica.get_health() != Health::Silent
+                && replica.admits(self.route.get_ranked_read())
+                && replica.host.estimate_queue_delay() <= MAX_IDLE_QUEUE_DELAY
+        }) && self.hedge_policy.try_withdraw_from_reserve()
+    }
+
     fn find_untried_replica(&self) -> Option<Arc<Replica>> {
         let is_untried =
             |node_id| !self.is_pending(node_id) && !self.failed_node_ids.contains(&node_id);
@@ -273,6 +293,7 @@ impl<'a> ShardCall<'a> {
 
     /// Returns the next attempt, or ends the round if no replica is left.
     fn start_attempt(&mut self, now: Instant) -> Result<Option<Dispatch>> {
+        self.early_hedge_time = None;
         let Some(dispatch) = self.plan_attempt(now) else {
             self.end_round()?;
             return Ok(None);
@@ -282,6 +303,10 @@ impl<'a> ShardCall<'a> {
         self.primary
             .get_or_insert_with(|| (dispatch.replica.clone(), send_time));
         self.next_attempt_time = send_time + self.hedge_delay;
+        let early_delay = self.hedge_policy.get_early_hedge_delay();
+        self.early_hedge_time = (self.destination.is_unrestricted_lookup()
+            && early_delay < self.hedge_delay)
+            .then(|| send_time + early_delay);
         Ok(Some(dispatch))
     }
 
@@ -373,6 +398,14 @@ impl<'a> ShardCall<'a> {
                 .take_while(|earlier| !Arc::ptr_eq(earlier, replica))
                 .for_each(|slower| slower.record_failure());
         }
+        // A node whose attempts all lose to early hedges would otherwise never be pinged.
+        if let Some((primary, send_time)) = &self.primary
+            && !Arc::ptr_eq(primary, replica)
+            && primary.host.health.last_response_time.get() < Some(*send_time)
+        {
+            self.route.topology.monitor_in_background(&primary.host);
+        }
+        self.hedge_policy.refill_reserve();
         self.hedge_policy
             .delay
             .record_sample(latency, self.initial_timeout);
@@ -383,6 +416,7 @@ impl<'a> ShardCall<'a> {
         use ErrorCode::{NotLeader, OutcomeUnknown, Overloaded, StaleTopology, Unavailable};
         let (code, leader_hint) = (error.code(), error.leader_node_id);
         replica.host.health.record_error(code);
+        self.early_hedge_time = None;
         self.pending_replicas
             .retain(|pending| !Arc::ptr_eq(pending, replica));
         let is_primary = self

@@ -1,7 +1,7 @@
 //! Decides when a slow attempt is joined by one on another replica.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -18,6 +18,13 @@ pub(crate) const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(15);
 const MAX_TIMELY_DELAY: Duration = Duration::from_millis(22);
 /// That limit never makes the delay shorter than this multiple of the mean latency.
 const MIN_MEAN_MULTIPLE: u32 = 2;
+/// The shortest delay of a hedge to an idle node. See journal/2080-early-hedges.md.
+const MIN_EARLY_DELAY: Duration = Duration::from_millis(6);
+/// A node counts as idle while its reads wait for a thread for at most this long.
+pub(crate) const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// The number of successful calls that pay for one hedge from a shard's reserve.
+const RESERVE_HEDGE_COST: u32 = 10;
+const MAX_RESERVE: u32 = 16 * RESERVE_HEDGE_COST;
 const MIN_SCAN_OR_WRITE_DELAY: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// When all replicas are slow or down, this keeps further rounds, and the hedges of scans and writes,
@@ -68,6 +75,8 @@ pub(crate) struct HedgePolicy {
     /// Only writes set it.
     pub last_success_time: Timestamp,
     permits: Semaphore,
+    /// Pays for the hedges of lookups to idle nodes. Other shards cannot drain it.
+    reserve: AtomicU32,
 }
 
 impl HedgePolicy {
@@ -81,6 +90,7 @@ impl HedgePolicy {
             max_timely_delay,
             last_success_time: Timestamp::new(),
             permits: Semaphore::new(MAX_HEDGED_CALL_COUNT),
+            reserve: AtomicU32::new(0),
         }
     }
 
@@ -88,6 +98,23 @@ impl HedgePolicy {
     pub fn get_hedge_delay(&self) -> Duration {
         let max_delay = (self.delay.get_mean() * MIN_MEAN_MULTIPLE).max(self.max_timely_delay);
         self.delay.get_timeout().min(max_delay)
+    }
+
+    /// Returns how long the attempt of a lookup runs alone if another replica's node is idle.
+    pub fn get_early_hedge_delay(&self) -> Duration {
+        (self.delay.get_mean() * MIN_MEAN_MULTIPLE).max(MIN_EARLY_DELAY)
+    }
+
+    /// Adds the share of one successful call to the reserve.
+    pub fn refill_reserve(&self) {
+        let add_share = |balance| (balance < MAX_RESERVE).then_some(balance + 1);
+        _ = self.reserve.try_update(Relaxed, Relaxed, add_share);
+    }
+
+    /// Returns whether the reserve has paid for a hedge.
+    pub fn try_withdraw_from_reserve(&self) -> bool {
+        let subtract_cost = |balance: u32| balance.checked_sub(RESERVE_HEDGE_COST);
+        (self.reserve.try_update(Relaxed, Relaxed, subtract_cost)).is_ok()
     }
 
     /// Waits until a call may run several attempts at once, or further rounds of attempts.

@@ -114,6 +114,11 @@ impl NodeState {
         (self.queue_delay).record_report(delay_us, self.count_lookups().max(1));
     }
 
+    /// Returns the expected wait of a further lookup for a thread.
+    pub fn estimate_queue_delay(&self) -> Duration {
+        self.queue_delay.estimate_delay(self.count_lookups())
+    }
+
     pub fn count_lookups(&self) -> u32 {
         let classes = RequestClass::LOOKUPS.into_iter();
         classes.map(|class| self.get_in_flight_count(class)).sum()
@@ -212,7 +217,7 @@ impl Replica {
         if !class.is_lookup() {
             return MIN_LATENCY;
         }
-        let queue_delay = (self.host.queue_delay).estimate_delay(self.host.count_lookups());
+        let queue_delay = self.host.estimate_queue_delay();
         let latency = self.latencies[class as usize].sample_mean() + queue_delay;
         let response_wait = self.host.loads[class as usize].get_wait();
         latency.max(response_wait).clamp(MIN_LATENCY, MAX_LATENCY)

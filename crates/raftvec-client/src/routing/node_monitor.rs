@@ -32,6 +32,15 @@ impl TopologyCache {
         }
     }
 
+    /// Monitors `host` for long enough to find it silent, although no call waits for it any more.
+    pub fn monitor_in_background(self: &Arc<Self>, host: &Arc<NodeState>) {
+        let (topology, host) = (self.clone(), host.clone());
+        tokio::spawn(async move {
+            let duration = host.health.get_ping_delay() * 2;
+            _ = timeout(duration, topology.wait_for_silence(&host, Duration::ZERO)).await;
+        });
+    }
+
     /// Marks `host` as silent if it responds to nothing for the rest of its silence timeout.
     async fn ping_node(&self, host: &NodeState) {
         let health = &host.health;

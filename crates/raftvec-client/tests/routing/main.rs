@@ -12,6 +12,7 @@ mod mock;
 mod overload;
 mod reads;
 mod slow_writes;
+mod stalls;
 mod tokens;
 mod whole_tenants;
 mod writes;

@@ -1,5 +1,6 @@
 //! A three-node cluster whose replies a test scripts.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,8 @@ use parking_lot::Mutex;
 use raftvec_api::admin_client::AdminClient;
 use raftvec_api::*;
 use raftvec_client::{Client, GrpcChannel, NodeConnector, Session};
+use rand::RngExt;
+use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep_until};
 
 pub const UUID: &str = "first";
@@ -36,6 +39,10 @@ pub struct MockCluster {
     pub has_scoped_write_ids: bool,
     /// These nodes receive requests and never answer.
     pub silent_node_ids: Mutex<Vec<u64>>,
+    /// The ascending intervals in which each node answers nothing.
+    pub stalls: [Vec<Range<Instant>>; 3],
+    /// The mean of an exponentially distributed addition to `response_delay`, and its generator.
+    pub jitter: Option<(Duration, Mutex<StdRng>)>,
     /// The time that a read without a token waits, as during an election.
     pub read_index_delay: Duration,
     /// Reads without a token also wait until this time.
@@ -102,6 +109,8 @@ impl MockCluster {
             topology_call_count: Mutex::default(),
             has_scoped_write_ids: false,
             silent_node_ids: Mutex::default(),
+            stalls: Default::default(),
+            jitter: None,
             read_index_delay: Duration::ZERO,
             election_end_time: Instant::now().into(),
             slow_node_ids: Mutex::default(),
@@ -206,6 +215,16 @@ impl MockCluster {
         }
         let is_slow = self.slow_node_ids.lock().contains(&node.id);
         tokio::time::sleep(self.response_delay * (1 + u32::from(is_slow))).await;
+        if let Some((mean, generator)) = &self.jitter {
+            let factor = -generator.lock().random_range(1e-6..1.0_f64).ln();
+            tokio::time::sleep(mean.mul_f64(factor)).await;
+        }
+        let stalls =
+            (self.stalls.get((node.id as usize).wrapping_sub(1))).map_or(&[][..], Vec::as_slice);
+        let now = Instant::now();
+        if let Some(stall) = stalls.iter().find(|stall| stall.contains(&now)) {
+            sleep_until(stall.end).await;
+        }
     }
 }
 
