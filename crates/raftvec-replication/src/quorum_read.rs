@@ -15,18 +15,46 @@ use tokio::time::{sleep, timeout};
 use crate::instance::Instance;
 use crate::raft::{LogPosition, get_log_position};
 
-/// How long a round waits for the leader alone.
-const LEADER_DELAY: Duration = Duration::from_millis(20);
+/// The bounds of the time for which a round waits for the leader alone.
+const MIN_LEADER_DELAY: Duration = Duration::from_millis(5);
+const MAX_LEADER_DELAY: Duration = Duration::from_millis(20);
+const LEADER_DELAY_FACTOR: u32 = 2;
+const SMOOTHING_DIVISOR: u32 = 16;
 /// Bounds the messages that a slow leader causes.
 const ROUND_INTERVAL: Duration = Duration::from_millis(2);
-const POLL_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_POLL_RETRY_DELAY: Duration = Duration::from_millis(25);
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// How long a round waits for the leader alone. See journal/2081-stalled-leaders.md.
+pub(crate) struct LeaderDelay {
+    mean_round_duration: Duration,
+}
+
+impl LeaderDelay {
+    pub fn new() -> Self {
+        Self {
+            mean_round_duration: MAX_LEADER_DELAY / LEADER_DELAY_FACTOR,
+        }
+    }
+
+    pub fn get_delay(&self) -> Duration {
+        (self.mean_round_duration * LEADER_DELAY_FACTOR).clamp(MIN_LEADER_DELAY, MAX_LEADER_DELAY)
+    }
+
+    /// The delay bounds the sample, so that one stall hardly raises the mean.
+    pub fn record_round(&mut self, duration: Duration) {
+        let weighted_sum =
+            self.mean_round_duration * (SMOOTHING_DIVISOR - 1) + duration.min(self.get_delay());
+        self.mean_round_duration = weighted_sum / SMOOTHING_DIVISOR;
+    }
+}
 
 impl Instance {
     /// Completes rounds for the waiting reads. The caller cancels it when a leader has answered.
-    pub async fn run_quorum_rounds(&self) -> Infallible {
+    pub async fn run_quorum_rounds(&self, leader_delay: Duration) -> Infallible {
         let rounds = &self.read_rounds;
-        sleep(LEADER_DELAY).await;
+        sleep(leader_delay).await;
+        let mut retry_delay = MIN_LEADER_DELAY;
         loop {
             let number = rounds.start_round();
             match timeout(POLL_TIMEOUT, self.confirm_log_end()).await {
@@ -35,7 +63,10 @@ impl Instance {
                     sleep(ROUND_INTERVAL).await;
                     rounds.wait_for_arrival().await;
                 }
-                _ => sleep(POLL_RETRY_DELAY).await,
+                _ => {
+                    sleep(retry_delay).await;
+                    retry_delay = MAX_POLL_RETRY_DELAY.min(retry_delay * 2);
+                }
             }
         }
     }

@@ -19,6 +19,7 @@ use crate::group::{Group, wait_for_value};
 use crate::handler::Rejection;
 use crate::instance::Instance;
 use crate::protocol::{CurrentVote, RaftRequest};
+use crate::quorum_read::LeaderDelay;
 use crate::raft::{LogId, Vote};
 use crate::{NodeId, ReadError, ReadPermit};
 
@@ -274,7 +275,7 @@ impl Instance {
     }
 
     pub async fn run_read_rounds(&self) -> Infallible {
-        let rounds = &self.read_rounds;
+        let (rounds, mut leader_delay) = (&self.read_rounds, LeaderDelay::new());
         loop {
             rounds.demand.notified().await;
             self.resume();
@@ -283,8 +284,9 @@ impl Instance {
             tokio::select! {
                 biased;
                 () = self.complete_leader_round() => {}
-                never = self.run_quorum_rounds() => match never {},
+                never = self.run_quorum_rounds(leader_delay.get_delay()) => match never {},
             }
+            leader_delay.record_round(start_time.elapsed());
             let interval = start_time.elapsed() * BUSY_INTERVAL_FACTOR;
             let next_round_time = start_time + interval.clamp(MIN_BUSY_INTERVAL, MAX_BUSY_INTERVAL);
             if is_busy && Instant::now() < next_round_time {

@@ -33,6 +33,20 @@ async fn followers_answer_throughout_the_election() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn follower_of_a_near_leader_polls_after_a_few_round_trips() {
+    let (cluster, [leader, follower, _]) = start_idle_cluster().await;
+    for _ in 0..100 {
+        cluster.read_commands(follower, Linearizable).await.unwrap();
+    }
+    cluster.isolate_node(leader);
+    let started_at = Instant::now();
+    let commands = cluster.read_commands(follower, Linearizable).await;
+    assert_eq!(commands.unwrap(), cluster.acknowledged);
+    let latency = started_at.elapsed();
+    assert!(latency < Duration::from_millis(10), "{latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn follower_that_missed_a_write_waits_for_it() {
     let (mut cluster, [leader, follower, _]) = start_idle_cluster().await;
     cluster.block_link(leader, follower);
