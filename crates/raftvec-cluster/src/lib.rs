@@ -37,6 +37,7 @@ mod retry;
 mod shard_machine;
 mod size_meter;
 mod status;
+mod steal_meter;
 mod warnings;
 mod write_id_set;
 

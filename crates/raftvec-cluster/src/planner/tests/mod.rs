@@ -1,5 +1,6 @@
 mod expected_load;
 mod layout;
+mod leaders;
 mod load;
 mod model;
 mod model_load;
