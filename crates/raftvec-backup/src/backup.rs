@@ -1,5 +1,6 @@
 //! Copies one snapshot of each shard to a directory or a bucket.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
@@ -7,16 +8,18 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
+use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::Collection;
 use raftvec_snapshot::{Manifest, SnapshotFile};
 use raftvec_store::ShardMetadata;
 
-use crate::bucket::Predecessor;
+use crate::bucket::{Predecessor, count_parts};
 use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard};
 use crate::record::{BackupKind, BackupRecord, ShardFile, format_record_name};
 use crate::replica::{PinnedSnapshot, RemoteReplica};
 use crate::source_selector::SourceSelector;
+use crate::verification::{VerificationSchedule, VerifiedPoint};
 use crate::{BackupStore, CONCURRENT_FILE_COUNT, ClusterConnection};
 
 /// The result of [`create_backup`].
@@ -57,16 +60,18 @@ pub async fn create_backup(
     progress: &ProgressBar,
 ) -> Result<BackupReport> {
     let spec = collection.spec.clone().unwrap_or_default();
-    let newest_id = store
-        .check_addition(&spec.name, &collection.uuid, BackupKind::Manual)
-        .await?;
-    let backup_id = store.create_backup_id(Timestamp::now(), newest_id.as_deref())?;
     let topology = connection.client.refresh_topology().await?;
     store.check_cluster_version(topology.get_cluster_version())?;
+    let newest_id = store
+        .prepare_addition(&spec.name, &collection.uuid, BackupKind::Manual)
+        .await?;
+    let backup_id = store.create_backup_id(Timestamp::now(), newest_id.as_deref())?;
     let backup = Backup {
         store,
         progress,
         predecessor: None,
+        previous_point: None,
+        verified_files: Mutex::default(),
         previous_node_ids: &[],
         copied_bytes: AtomicU64::new(0),
     };
@@ -93,6 +98,8 @@ pub async fn create_backup(
         manifests,
         kind: BackupKind::Manual,
     };
+    // The prefix may have been deleted and reserved again during the upload.
+    (store.acquire_location(&spec.name, &collection.uuid, record.kind)).await?;
     (store
         .storage
         .write_record(&format_record_name(&backup_id), &record, None))
@@ -107,8 +114,12 @@ pub async fn create_backup(
 pub(crate) struct Backup<'a> {
     pub store: &'a BackupStore,
     pub progress: &'a ProgressBar,
-    /// Its files are reused without a check.
+    /// Its files are assumed to exist.
     pub predecessor: Option<&'a Predecessor>,
+    /// Only the due parts of its files are verified.
+    pub previous_point: Option<&'a VerifiedPoint>,
+    /// The files that this backup has copied or fully verified. A new capture does not read them again.
+    pub verified_files: Mutex<HashSet<ShardFile>>,
     /// The source of each shard in the previous backup, if it is known.
     pub previous_node_ids: &'a [u64],
     pub copied_bytes: AtomicU64,
@@ -169,7 +180,7 @@ impl Backup<'_> {
         self.progress.set_length(sizes.sum());
         let manifests = stream::iter(sources.iter().zip(snapshots).enumerate())
             .map(async |(index, (source, snapshot))| {
-                name_shard(index, self.copy_snapshot(source, snapshot).await)
+                name_shard(index, self.copy_snapshot(source, snapshot, time).await)
             })
             .buffered(self.store.storage.get_concurrent_shard_count())
             .try_collect();
@@ -184,7 +195,9 @@ impl Backup<'_> {
         &self,
         replica: &RemoteReplica,
         snapshot: PinnedSnapshot,
+        time: Timestamp,
     ) -> Result<Manifest> {
+        let schedule = VerificationSchedule::new(self.previous_point, time, &snapshot.manifest);
         let files =
             (self.store.storage).open_snapshot(replica.route.shard_index, &snapshot.manifest)?;
         let copy_file = async |SnapshotFile { file, .. }| {
@@ -195,8 +208,18 @@ impl Backup<'_> {
             let is_stored = self
                 .predecessor
                 .is_some_and(|known| known.files.contains(&name));
-            if !is_stored && files.store_file(file, replica).await? {
+            let part_indexes = match self.verified_files.lock().contains(&name) {
+                true => Vec::new(),
+                false => schedule.list_due_parts(name),
+            };
+            let has_all_parts = part_indexes.len() as u64 == count_parts(file);
+            let is_copied = (!is_stored || !part_indexes.is_empty())
+                && files.store_file(file, replica, part_indexes).await?;
+            if is_copied {
                 self.copied_bytes.fetch_add(file.length, Ordering::Relaxed);
+            }
+            if is_copied || has_all_parts {
+                self.verified_files.lock().insert(name);
             }
             self.progress.inc(file.length);
             anyhow::Ok(())

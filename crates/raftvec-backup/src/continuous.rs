@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use jiff::{SignedDuration, Timestamp};
+use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::{BackupPolicy, Collection};
 use tokio::time::Instant;
@@ -18,11 +19,14 @@ use crate::record::{
     BackupKind, BackupRecord, find_backup_id, format_record_name, is_backup_id, parse_backup_id,
 };
 use crate::retention::FileIndex;
+use crate::verification::VerifiedPoint;
 use crate::{BackupReport, BackupStore, ClusterConnection};
 
-/// After this long all files are checked again, so that an object that another program has removed
-/// is replaced.
+/// After this long the existence of all files is checked again, so that an object that another
+/// program has removed is replaced.
 const CHECK_INTERVAL: Duration = Duration::from_mins(10);
+/// Added to a point's instant, because its id is rounded down and must not precede the instant.
+const ID_RESOLUTION: SignedDuration = SignedDuration::from_millis(1);
 
 /// Adds the recovery points of one policy.
 pub struct PointWriter {
@@ -57,14 +61,19 @@ impl PointWriter {
     pub async fn add_point(&mut self) -> Result<BackupReport> {
         let known = (self.predecessor.take()).filter(|(_, time)| time.elapsed() < CHECK_INTERVAL);
         let (predecessor, check_time) = known.unzip();
+        // While the bucket is unavailable, this fails before any write is paused.
         if predecessor.is_none() {
-            // While the bucket is unavailable, this fails before any write is paused.
-            self.newest_id = self.store.check_policy(&self.policy).await?;
+            self.newest_id = self.store.prepare_policy(&self.policy).await?;
+        } else {
+            self.acquire_prefix().await?;
         }
+        let previous_point = self.load_previous_point(predecessor.as_ref()).await?;
         let backup = Backup {
             store: &self.store,
             progress: &ProgressBar::hidden(),
             predecessor: predecessor.as_ref(),
+            previous_point: previous_point.as_ref(),
+            verified_files: Mutex::default(),
             previous_node_ids: &self.source_node_ids,
             copied_bytes: AtomicU64::new(0),
         };
@@ -81,8 +90,7 @@ impl PointWriter {
         };
         let copied_bytes = backup.copied_bytes.into_inner();
         self.source_node_ids = state.source_node_ids;
-        // The id is rounded down, and must not precede the instant.
-        let time = state.time + SignedDuration::from_millis(1);
+        let time = state.time + ID_RESOLUTION;
         let id = self
             .store
             .create_backup_id(time, self.newest_id.as_deref())?;
@@ -92,6 +100,8 @@ impl PointWriter {
             manifests: state.manifests,
             kind: BackupKind::Continuous,
         };
+        // The prefix may have been deleted and reserved again during the upload.
+        self.acquire_prefix().await?;
         let record_name = format_record_name(&id);
         (self
             .store
@@ -103,6 +113,30 @@ impl PointWriter {
         self.predecessor = Some((Predecessor { record_name, files }, check_time));
         self.newest_id = Some(id.clone());
         Ok(BackupReport::new(id, &record, copied_bytes))
+    }
+
+    async fn acquire_prefix(&self) -> Result<()> {
+        let (name, uuid) = (&self.policy.collection, &self.policy.collection_uuid);
+        (self
+            .store
+            .acquire_location(name, uuid, BackupKind::Continuous))
+        .await
+    }
+
+    /// Returns `None` if there is no point, or if the newest one's record is damaged.
+    async fn load_previous_point(
+        &self,
+        predecessor: Option<&Predecessor>,
+    ) -> Result<Option<VerifiedPoint>> {
+        let Some((id, time)) = self.newest_id.as_ref().zip(self.get_newest_time()) else {
+            return Ok(None);
+        };
+        let files = match predecessor {
+            Some(predecessor) => Some(predecessor.files.clone()),
+            None => (self.store.read_intact_record(id).await?).map(|record| record.list_files()),
+        };
+        let time = time - ID_RESOLUTION;
+        Ok(files.map(|files| VerifiedPoint { files, time }))
     }
 
     async fn fetch_collection(&self) -> Result<Collection> {
@@ -124,7 +158,7 @@ pub struct PointExpiry {
 
 /// What remains after [`PointExpiry::remove_expired_points`].
 pub struct Expiry {
-    /// Whether a point remains that has not been renamed.
+    /// Whether a point remains, including a renamed one.
     pub has_points: bool,
     /// The time of the oldest remaining point. No object has data that had left the nodes by then.
     pub oldest_time: Timestamp,
@@ -142,10 +176,10 @@ impl PointExpiry {
     }
 
     /// Removes the points that are older than the retention, and their files. The newest point
-    /// remains unless `is_collection_deleted`.
+    /// remains unless `is_collection_deleted`. After the last point, the prefix is released.
     pub async fn remove_expired_points(&mut self, is_collection_deleted: bool) -> Result<Expiry> {
         let (store, now) = (&self.store, Timestamp::now());
-        store.check_policy(&self.policy).await?;
+        store.prepare_policy(&self.policy).await?;
         let ids = store.list_backup_ids().await?;
         let limit = now - Duration::from_secs(self.policy.retention_s);
         let expired_count = ids.partition_point(|id| parse_backup_id(id) < Some(limit));
@@ -172,8 +206,12 @@ impl PointExpiry {
         let times = names.map(|name| find_backup_id(name).and_then(parse_backup_id));
         let start_time = Timestamp::from_second(self.policy.start_time_s as i64)?;
         let oldest_time = times.map(Option::unwrap_or_default).min();
+        let has_points = oldest_time.is_some();
+        if is_collection_deleted && !has_points {
+            store.storage.release_location().await?;
+        }
         Ok(Expiry {
-            has_points: oldest_id.is_some(),
+            has_points,
             oldest_time: oldest_time.unwrap_or(start_time),
         })
     }

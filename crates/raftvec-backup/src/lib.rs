@@ -21,6 +21,7 @@ mod retention;
 mod source_selector;
 mod storage;
 mod store;
+mod verification;
 
 pub use backup::{BackupReport, create_backup};
 pub use bucket::{Bucket, BucketUrl, TRANSFER_MEMORY_BYTES};

@@ -266,6 +266,21 @@ impl RemoteReplica {
         extract_body(self.service.clone().upload_to_bucket(request).await).map(drop)
     }
 
+    /// Returns whether the parts `part_indexes` of the file's object are intact.
+    pub async fn verify_in_bucket(
+        &self,
+        file: FileRef,
+        url: &BucketUrl,
+        part_indexes: Vec<u64>,
+    ) -> Result<bool> {
+        let request = BucketFile {
+            part_indexes,
+            ..self.build_bucket_file(file, url)
+        };
+        let response = extract_body(self.service.clone().verify_in_bucket(request).await)?;
+        Ok(response.damage.is_none())
+    }
+
     pub async fn download_from_bucket(
         &self,
         file: FileRef,
@@ -289,6 +304,7 @@ impl RemoteReplica {
             route: Some(self.route.clone()),
             file: Some(encode_file_id(file)),
             url: url.to_string(),
+            part_indexes: Vec::new(),
         }
     }
 

@@ -143,8 +143,8 @@ pub async fn restore_backup(
     };
     restore.restore_shards().await.with_context(|| {
         format!(
-            "the restore of backup {} is unfinished; repeat it to resume, or delete collection {:?}",
-            backup_id, spec.name
+            "the restore is unfinished; repeat it with --backup-id {backup_id} to resume, or delete collection {:?}",
+            spec.name
         )
     })?;
     Ok(RestoreReport {

@@ -31,6 +31,22 @@ impl Storage {
         }
     }
 
+    /// Reserves the location for `owner`, or fails if it has another.
+    pub async fn acquire_location(&self, owner: &str) -> Result<()> {
+        match self {
+            // Its lock is held until the record exists.
+            Self::Directory(_) => Ok(()),
+            Self::Bucket(bucket) => Ok(bucket.acquire_prefix(owner).await?),
+        }
+    }
+
+    pub async fn release_location(&self) -> Result<()> {
+        match self {
+            Self::Directory(_) => Ok(()),
+            Self::Bucket(bucket) => Ok(bucket.release_prefix().await?),
+        }
+    }
+
     /// The names are sorted.
     pub async fn list_names(&self) -> Result<Vec<String>> {
         match self {
@@ -124,19 +140,31 @@ pub(crate) enum SnapshotFiles<'a> {
 }
 
 impl SnapshotFiles<'_> {
-    /// Copies `file` from `replica` unless it is stored, and returns whether it did.
-    pub async fn store_file(&self, file: FileRef, replica: &RemoteReplica) -> Result<bool> {
+    /// Copies `file` from `replica` unless it is stored and intact, and returns whether it did. So
+    /// damage does not spread to new backups. A bucket verifies only the parts `part_indexes`.
+    pub async fn store_file(
+        &self,
+        file: FileRef,
+        replica: &RemoteReplica,
+        part_indexes: Vec<u64>,
+    ) -> Result<bool> {
         match *self {
-            // A reused file is verified, so that damage does not spread to new backups.
-            Self::Directory(ref repository) if verify_file(repository, file).await.is_err() => {
-                replica.download_file(file, repository).await?
+            Self::Directory(ref repository) => {
+                if verify_file(repository, file).await.is_ok() {
+                    return Ok(false);
+                }
+                replica.download_file(file, repository).await?;
             }
-            Self::Bucket(bucket, shard_index)
-                if !bucket.has_file(ShardFile { shard_index, file }).await? =>
-            {
-                replica.upload_to_bucket(file, bucket.get_url()).await?
+            Self::Bucket(bucket, shard_index) => {
+                let url = bucket.get_url();
+                if bucket.has_file(ShardFile { shard_index, file }).await?
+                    && (part_indexes.is_empty()
+                        || replica.verify_in_bucket(file, url, part_indexes).await?)
+                {
+                    return Ok(false);
+                }
+                replica.upload_to_bucket(file, url).await?;
             }
-            _ => return Ok(false),
         }
         Ok(true)
     }

@@ -88,8 +88,9 @@ impl BackupStore {
         Ok(records)
     }
 
-    /// Checks that a backup of a collection may be added, and returns the id of the newest one.
-    pub(crate) async fn check_addition(
+    /// Reserves the location for a collection's backups of `kind`, unless it has others. Returns the
+    /// id of the newest backup.
+    pub(crate) async fn prepare_addition(
         &self,
         new_name: &str,
         collection_uuid: &str,
@@ -119,7 +120,26 @@ impl BackupStore {
                 _ => break,
             }
         }
+        self.acquire_location(new_name, collection_uuid, kind)
+            .await?;
         Ok(ids.pop())
+    }
+
+    /// Manual backups continue after a restore or a recreation, so their owner has no UUID.
+    pub(crate) async fn acquire_location(
+        &self,
+        name: &str,
+        collection_uuid: &str,
+        kind: BackupKind,
+    ) -> Result<()> {
+        // These texts are stored and compared, so they must not change.
+        let owner = match kind {
+            BackupKind::Continuous => {
+                format!("the continuous backup of collection {name} with UUID {collection_uuid}")
+            }
+            _ => format!("the manual backups of collection {name}"),
+        };
+        self.storage.acquire_location(&owner).await
     }
 
     /// Returns the id for `time`, which must follow `newest_id`. Otherwise the new backup would
@@ -176,9 +196,9 @@ impl BackupStore {
         }
     }
 
-    /// Checks that the prefix has no backup that `policy` did not make, and returns the id of the newest point.
-    pub async fn check_policy(&self, policy: &BackupPolicy) -> Result<Option<String>> {
-        (self.check_addition(
+    /// Reserves the prefix for `policy`, unless it has other backups. Returns the id of the newest point.
+    pub async fn prepare_policy(&self, policy: &BackupPolicy) -> Result<Option<String>> {
+        (self.prepare_addition(
             &policy.collection,
             &policy.collection_uuid,
             BackupKind::Continuous,

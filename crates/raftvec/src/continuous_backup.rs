@@ -81,7 +81,7 @@ async fn start_backup(client: &AdminClient, mut policy: BackupPolicy) -> Result<
     let store = open_store(&policy.url)?;
     let client = client.connect_grpc().await?.client;
     policy.collection_uuid = find_collection(&client, &policy.collection).await?.uuid;
-    store.check_policy(&policy).await?;
+    store.prepare_policy(&policy).await?;
     let message = format!(
         "The cluster backs up collection {:?} to {}. `raftvec cluster status` shows its newest recovery point, or why it has none.",
         policy.collection, policy.url

@@ -98,6 +98,20 @@ impl Bucket {
         run_blocking(move || output.finish().map(drop)).await
     }
 
+    /// Verifies the length, the trailer and the parts `part_indexes` of the file's object.
+    pub async fn verify_file(&self, file: ShardFile, part_indexes: &[u64]) -> Result<()> {
+        let checksums = self.read_checksums(file).await?;
+        if !checksums.ends_with(TRAILER) {
+            return Err(self.create_damage_error(file, "has an invalid trailer"));
+        }
+        for (part_index, block_indexes) in (0..).zip(list_parts(file.file)) {
+            if part_indexes.contains(&part_index) {
+                self.read_blocks(file, &checksums, block_indexes).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the content of a small file.
     pub(crate) async fn read_file(&self, file: ShardFile) -> Result<Bytes> {
         let checksums = self.read_checksums(file).await?;
@@ -148,6 +162,11 @@ impl Bucket {
     fn create_damage_error(&self, file: ShardFile, defect: &str) -> Error {
         Error::new(ErrorCode::NotFound, format!("{}/{file} {defect}", self.url))
     }
+}
+
+/// An empty file has one part, which is its trailer.
+pub(crate) fn count_parts(file: FileRef) -> u64 {
+    file.get_block_count().div_ceil(PART_BLOCK_COUNT).max(1)
 }
 
 /// Lists the block indexes of each part.

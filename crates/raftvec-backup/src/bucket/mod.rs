@@ -3,6 +3,7 @@
 mod claims;
 mod client;
 mod data_files;
+mod owner;
 mod url;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use raftvec_api::{Error, Result};
 pub(crate) use self::claims::Predecessor;
 use self::client::{build_client, convert_error};
 pub use self::data_files::TRANSFER_MEMORY_BYTES;
+pub(crate) use self::data_files::count_parts;
 pub use self::url::BucketUrl;
 
 /// Requests without data that one operation sends at a time.

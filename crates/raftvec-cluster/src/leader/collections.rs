@@ -341,7 +341,7 @@ fn check_same_spec(requested: CollectionSpec, existing: &CollectionSpec) -> Resu
                 .to_owned()
         }
         (backup_id, _) => format!(
-            "has an unfinished restore of backup {backup_id:?}; resume that, or delete the collection"
+            "has an unfinished restore of backup {backup_id:?}; resume that with --backup-id, or delete the collection"
         ),
     };
     let name = &existing.name;

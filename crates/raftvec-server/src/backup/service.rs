@@ -252,7 +252,9 @@ impl Backup for BackupService {
         &self,
         request: Request<BucketFile>,
     ) -> GrpcResult<BucketFileResponse> {
-        let BucketFile { route, file, url } = request.into_inner();
+        let BucketFile {
+            route, file, url, ..
+        } = request.into_inner();
         let url = url.parse()?;
         let shard = self.find_serving_shard(require_field("route", route.as_ref())?)?;
         let (file, repository) = (decode_shard_file(&shard, file)?, get_repository(&shard)?);
@@ -261,11 +263,34 @@ impl Backup for BackupService {
         Ok(BucketFileResponse::default().into())
     }
 
+    async fn verify_in_bucket(
+        &self,
+        request: Request<BucketFile>,
+    ) -> GrpcResult<BucketFileResponse> {
+        let request = request.into_inner();
+        let url = request.url.parse()?;
+        let shard = self.find_serving_shard(require_field("route", request.route.as_ref())?)?;
+        let (file, part_indexes) = (
+            decode_shard_file(&shard, request.file)?,
+            request.part_indexes,
+        );
+        let verify = async move |bucket: Bucket| bucket.verify_file(file, &part_indexes).await;
+        // A store that detects the damage itself fails the read, so every error counts as damage.
+        let error = self.transfers.uploads.run_transfer(url, verify).await.err();
+        if let Some(error) = &error {
+            tracing::warn!(%error, "an object of a backup failed its verification");
+        }
+        let damage = error.map(|error| error.message);
+        Ok(BucketFileResponse { damage }.into())
+    }
+
     async fn download_from_bucket(
         &self,
         request: Request<BucketFile>,
     ) -> GrpcResult<BucketFileResponse> {
-        let BucketFile { route, file, url } = request.into_inner();
+        let BucketFile {
+            route, file, url, ..
+        } = request.into_inner();
         let url = url.parse()?;
         let Some(shard) = self.find_unstarted_shard(&route)? else {
             return Ok(BucketFileResponse::default().into());

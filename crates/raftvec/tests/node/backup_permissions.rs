@@ -78,13 +78,17 @@ async fn every_backup_call_needs_an_admin_key_for_all_tenants() -> Result<()> {
                 .await
                 .unwrap_err(),
             service
+                .verify_in_bucket(BucketFile::default())
+                .await
+                .unwrap_err(),
+            service
                 .download_from_bucket(BucketFile::default())
                 .await
                 .unwrap_err(),
         ];
         assert_eq!(
             statuses.map(|status| status.code()),
-            [tonic::Code::PermissionDenied; 10]
+            [tonic::Code::PermissionDenied; 11]
         );
     }
     Ok(())

@@ -7,6 +7,7 @@ use raftvec_harness::LocalS3;
 use super::*;
 
 pub(super) const URL: &str = "s3://backups/passages";
+pub(super) const OWNER_KEY: &str = "passages/raftvec-owner";
 
 /// A cluster and a command line whose environments name one server.
 pub(super) struct BucketFixture {
@@ -94,7 +95,7 @@ impl BucketFixture {
     }
 }
 
-async fn start_cluster_with_environment(
+pub(super) async fn start_cluster_with_environment(
     environment: Vec<(String, String)>,
 ) -> Result<LocalCluster> {
     let mut cluster = LocalCluster::create(ClusterOptions::new(BINARY, 3))?;
@@ -285,6 +286,6 @@ async fn wrong_credentials_and_urls_are_refused_and_no_secret_is_repeated() -> R
         !text.contains("wrong-secret") && !text.contains(LocalS3::ACCESS_KEY_ID),
         "{text}"
     );
-    assert_eq!(fixture.list_keys("").await?, Vec::<String>::new());
+    assert_eq!(fixture.list_keys("").await?, [OWNER_KEY]);
     Ok(())
 }

@@ -4,22 +4,22 @@ use jiff::Timestamp;
 use raftvec_api::{ClusterStatus, ContinuousBackup};
 use raftvec_harness::{LocalS3, build_http_client};
 
-use super::bucket::{BucketFixture, URL};
+use super::bucket::{BucketFixture, OWNER_KEY, URL};
 use super::*;
 
 impl BucketFixture {
-    async fn start_backup(&self, retention_s: u64) -> Result<()> {
+    pub async fn start_backup(&self, retention_s: u64) -> Result<()> {
         let options = format!("--interval-s 1 --retention-s {retention_s}");
         self.run_command(&format!("continuous-backup start passages {URL} {options}"))
             .await
             .map(drop)
     }
 
-    async fn get_status(&self) -> Result<ClusterStatus> {
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
         Ok(self.cluster.connect()?.get_cluster_status().await?)
     }
 
-    async fn wait_for_backup(
+    pub async fn wait_for_backup(
         &self,
         is_expected: impl Fn(&ContinuousBackup) -> bool,
     ) -> Result<ContinuousBackup> {
@@ -32,7 +32,7 @@ impl BucketFixture {
     }
 
     /// Returns the time of a point whose capture began after the call.
-    async fn wait_for_point(&self) -> Result<Timestamp> {
+    pub async fn wait_for_point(&self) -> Result<Timestamp> {
         let mut time_ms = Timestamp::now().as_millisecond() as u64;
         for _ in 0..2 {
             let backup = self
@@ -286,6 +286,54 @@ async fn purged_tenant_and_deleted_collection_leave_the_bucket() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn renamed_point_of_a_deleted_collection_keeps_the_purge_time_from_advancing() -> Result<()> {
+    let fixture = BucketFixture::start(1).await?;
+    fixture.start_backup(3_600).await?;
+    let time_s = fixture.wait_for_point().await?.as_second() as u64;
+    let key = fixture.list_keys(".backup").await?.remove(0);
+    let renamed_key = key.replace(".backup", "-kept.backup");
+    let record = fixture.server.read_object(&key).await?;
+    fixture.server.write_object(&renamed_key, record).await?;
+    fixture.start_backup(2).await?;
+    let client = fixture.cluster.connect()?;
+    client.delete_collection("passages").await?;
+    let check_expiry = async || {
+        let keys = fixture.list_keys(".backup").await?;
+        ensure!(keys == [renamed_key.clone()], "{keys:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_expiry).await?;
+    // This error shows that the policy has outlived the removal of its last ordinary point.
+    let owner = fixture.server.read_object(OWNER_KEY).await?;
+    fixture
+        .server
+        .write_object(OWNER_KEY, b"other".into())
+        .await?;
+    fixture
+        .wait_for_backup(|backup| backup.expiry_error.contains("is reserved for"))
+        .await?;
+    fixture.server.write_object(OWNER_KEY, owner).await?;
+    fixture
+        .wait_for_backup(|backup| backup.expiry_error.is_empty())
+        .await?;
+    let purge = fixture.get_status().await?.purge.unwrap();
+    assert!(purge.backups_purged_before_time_s < time_s, "{purge:?}");
+
+    fixture
+        .server
+        .write_object(&renamed_key, b"no record".into())
+        .await?;
+    let check_policy_end = async || {
+        let backups = fixture.get_status().await?.backups;
+        ensure!(backups.is_empty(), "{backups:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_policy_end).await?;
+    assert_eq!(fixture.list_keys("").await?, [renamed_key]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restore_revives_a_deleted_tenant_only_on_request() -> Result<()> {
     let mut fixture = BucketFixture::start(2).await?;
     let session = fixture.open_session("passages")?;
@@ -391,6 +439,14 @@ async fn empty_replica_uses_the_bucket_and_recovers_although_it_is_damaged_or_ab
     fixture.start_backup(3_600).await?;
     for round in 0..3 {
         if round == 1 {
+            // A new point would repair the objects.
+            fixture
+                .server
+                .write_object(OWNER_KEY, b"other".into())
+                .await?;
+            fixture
+                .wait_for_backup(|backup| backup.point_error.contains("is reserved for"))
+                .await?;
             for key in fixture.find_objects("RVECITEM").await? {
                 fixture.flip_bit(&key).await?;
             }

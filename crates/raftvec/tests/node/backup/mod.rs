@@ -1,5 +1,7 @@
 mod added_shards;
 mod bucket;
+mod bucket_damage;
+mod bucket_owner;
 mod concurrent_changes;
 mod connector;
 mod consistency;
