@@ -28,8 +28,8 @@ pub(super) const MIN_QUERY_COUNT: usize = 48;
 /// A measurement is paced until one row per this many nodes has been appended, because its results
 /// then become outdated. `change_count` would not do: it jumps by as much after a restart.
 const NODES_PER_PACED_APPEND: u64 = 20;
-/// Calibrating this many nodes costs about as much as linking one.
-const CALIBRATED_NODES_PER_LINK: u64 = 16;
+/// Calibrating this many nodes costs about as much as linking one (journal 1902).
+const CALIBRATED_NODES_PER_LINK: u64 = 3;
 /// Reading this many norms takes about 20 µs.
 const SLOTS_PER_YIELD: u32 = 1024;
 
