@@ -93,9 +93,32 @@ impl Group {
         2 * align_of::<Self>() + size_of::<Self>() + size_of_val(&*self.codes)
     }
 
+    #[inline(always)]
+    pub fn get_routes(&self) -> GroupRoutes<'_> {
+        GroupRoutes {
+            squared_norms: &self.squared_norms,
+            code_scales: &self.code_scales,
+            squared_radii: &self.squared_radii,
+            row_counts: &self.row_counts,
+            codes: &self.codes,
+        }
+    }
+}
+
+/// The fields of a [`Group`] that rank its cells for a query.
+#[derive(Clone, Copy)]
+pub(super) struct GroupRoutes<'a> {
+    pub squared_norms: &'a Lanes,
+    pub code_scales: &'a Lanes,
+    pub squared_radii: &'a Lanes,
+    pub row_counts: &'a Lanes,
+    pub codes: &'a [SignBlock],
+}
+
+impl GroupRoutes<'_> {
     /// Estimates the products of a vector with the centroids.
     #[inline(always)]
-    pub fn estimate_products(&self, simd: impl CellSimd, vector: &SignTables) -> Lanes {
+    pub fn estimate_products(self, simd: impl CellSimd, vector: &SignTables) -> Lanes {
         let mut sums = [0i32; LANE_COUNT];
         for plane in self.codes.chunks_exact(vector.tables.len()) {
             let terms = simd.sum_signs(plane, &vector.tables);
@@ -109,6 +132,8 @@ impl Group {
 #[derive(Clone, Default)]
 pub(super) struct Directory {
     pub groups: Vec<Arc<Group>>,
+    /// For each group, a positive number that every change of it increases.
+    pub group_revisions: Vec<u64>,
     /// The indexes of the cells that are not routed, oldest first.
     pub unrouted_indexes: Vec<usize>,
     pub totals: Totals,

@@ -26,6 +26,7 @@ mod layout;
 mod locations;
 mod memory_estimate;
 mod nearest;
+mod packed_routes;
 mod packing;
 mod partition;
 mod rebuild;

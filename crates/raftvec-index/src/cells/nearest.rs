@@ -48,7 +48,7 @@ fn bound_scores_by_codes(
     let error = CODE_BOUND_WIDTH
         * layout.routing_quantizer.get_product_error()
         * vector.squared_norm.sqrt();
-    let estimates = group.estimate_products(simd, vector);
+    let estimates = group.get_routes().estimate_products(simd, vector);
     let products = map_lanes(|lane| estimates[lane] + error * group.code_scales[lane]);
     bound_scores(group, vector, products, group.open_mask)
 }

@@ -24,6 +24,15 @@ const MIN_PACKED_BYTES: usize = HUGE_PAGE_BYTES / 2;
 /// costs about a tenth of what those reads did.
 const SCANS_PER_PACKING: usize = 32;
 
+/// Returns at least `byte_count` bytes, or `None` if they cannot be mapped.
+pub(super) fn map_huge_pages(byte_count: usize) -> Option<MmapMut> {
+    let memory = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES)).ok()?;
+    // Fails on kernels without transparent huge pages, which costs only speed.
+    #[cfg(target_os = "linux")]
+    let _ = memory.advise(memmap2::Advice::HugePage);
+    Some(memory)
+}
+
 #[derive(Default)]
 pub(super) struct PackedSketches {
     memory: Option<MmapMut>,
@@ -41,10 +50,7 @@ impl PackedSketches {
             .map(|block| size_of_val(block.get_sketches(layout)))
             .sum();
         u32::try_from(byte_count / LINE_BYTES).ok()?;
-        let mut memory = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES)).ok()?;
-        // Fails on kernels without transparent huge pages, which costs only speed.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
+        let mut memory = map_huge_pages(byte_count)?;
         let lines: &mut [AlignedLine] = bytemuck::cast_slice_mut(&mut memory);
         let (mut entries, mut end) = (
             vec![[const { (NO_BLOB_ID, 0..0) }; 2]; directory.groups.len() * LANE_COUNT],

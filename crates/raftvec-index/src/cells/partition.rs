@@ -14,6 +14,7 @@ use super::encoding::{Centroid, EncodedRow, FramedRow};
 use super::frame::Frame;
 use super::layout::{LANE_COUNT, Layout};
 use super::locations::Locations;
+use super::packed_routes::RouteCache;
 use super::packing::Packer;
 use super::rebuild::{Plan, Router, create_cell};
 use super::search::{CellQuery, CellResults, SearchedTable};
@@ -61,6 +62,7 @@ pub(super) struct Partition {
     pub locations: Arc<Locations>,
     published: ArcSwap<Directory>,
     packer: Packer,
+    route_cache: RouteCache,
     /// Never held while a distance is computed, and never taken by a search.
     pub writer: Mutex<Writer>,
     /// The groups with a lower index may have blocks in loaded files.
@@ -79,6 +81,7 @@ impl Partition {
             locations,
             published: ArcSwap::default(),
             packer: Packer::default(),
+            route_cache: RouteCache::default(),
             loaded_group_count: AtomicUsize::new(0),
         }
     }
@@ -163,6 +166,7 @@ impl Partition {
             directory: &self.published.load(),
             locations: &self.locations,
             packer: &self.packer,
+            route_cache: &self.route_cache,
         };
         table.search(query, rows)
     }
@@ -316,6 +320,7 @@ impl Partition {
             memory_bytes: size_of::<Self>()
                 + self.frame.get_memory_bytes()
                 + self.locations.get_memory_bytes()
+                + self.route_cache.get_memory_bytes()
                 + self.packer.get_sketches().get_memory_bytes()
                 + directory.groups.len() * group_bytes
                 + directory.totals.memory_bytes,

@@ -75,6 +75,7 @@ impl Writer {
             }
         }
         self.directory.groups.push(group.into());
+        self.directory.group_revisions.push(1);
     }
 
     /// Returns the index of `cell`. The caller sets the locations of any rows in it.
@@ -88,6 +89,7 @@ impl Writer {
             );
             self.free_indexes.extend(end - LANE_COUNT..end);
             groups.push(Group::new(self.layout).into());
+            self.directory.group_revisions.push(1);
         }
         let index = self.free_indexes.pop_first().expect("an index is free");
         if cell.header.kind == CellKind::Routed {
@@ -102,6 +104,7 @@ impl Writer {
 
     /// The only way to change a cell. It updates all that is derived from the cell.
     fn replace_cell(&mut self, index: usize, replace: impl FnOnce(&mut Option<Arc<Cell>>)) {
+        self.directory.group_revisions[index / LANE_COUNT] += 1;
         let Directory { groups, totals, .. } = &mut self.directory;
         let group = Arc::make_mut(&mut groups[index / LANE_COUNT]);
         let entry = &mut group.cells[index % LANE_COUNT];

@@ -21,6 +21,7 @@ use super::directory::Directory;
 use super::frame::Frame;
 use super::layout::{LANE_COUNT, Layout};
 use super::locations::Locations;
+use super::packed_routes::{MIN_PACKED_GROUP_COUNT, RouteCache};
 use super::packing::Packer;
 use crate::config::ResultCount;
 use crate::metric::{ExactSearch, Neighbor};
@@ -79,6 +80,7 @@ pub(super) struct SearchedTable<'a> {
     pub directory: &'a Directory,
     pub locations: &'a Locations,
     pub packer: &'a Packer,
+    pub route_cache: &'a RouteCache,
 }
 
 /// Compares original vectors.
@@ -223,7 +225,11 @@ impl SearchedTable<'_> {
     ) -> Vec<usize> {
         let mut indexes = if request.graph_results.is_some() {
             let target_score = ranking.find_score_at(request.count.effective_k);
-            select_routed_cells(self.directory, query, target_score)
+            let is_large = self.directory.groups.len() >= MIN_PACKED_GROUP_COUNT;
+            let packed = is_large
+                .then(|| self.route_cache.try_pin_routes(self.directory))
+                .flatten();
+            select_routed_cells(self.directory, packed.as_deref(), query, target_score)
         } else {
             self.directory.list_routed_cells()
         };

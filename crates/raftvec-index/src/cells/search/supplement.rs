@@ -7,6 +7,7 @@ use crate::cells::directory::Directory;
 use crate::cells::kernels::{CellSimd, run_kernel};
 use crate::cells::lanes::{Lanes, TINY, map_lanes, reduce_max, select_lanes, select_max};
 use crate::cells::layout::LANE_COUNT;
+use crate::cells::packed_routes::PackedRoutes;
 use crate::kernels::{Kernel, iter_set_bits};
 use crate::metric::Metric;
 
@@ -31,6 +32,8 @@ struct CellEstimates {
     means: Vec<Lanes>,
     /// The mean's excess over the target score, in spreads. It is the minimum without a routed cell.
     priorities: Vec<Lanes>,
+    /// A copy, which is faster to read again than the groups.
+    squared_radii: Vec<Lanes>,
     /// About the greatest score that a row can have.
     max_score: f32,
 }
@@ -38,9 +41,10 @@ struct CellEstimates {
 /// Lists the routed cells that most probably have a row above `target_score`, and the widest others.
 ///
 /// A cell that mixes topics is wide, so it has accepted the rows of a small topic that the nearer cells
-/// called outliers. Its mean score is low (journal 1601).
+/// called outliers. Its mean score is low (journal 1601). `packed` is a copy of `directory`.
 pub(super) fn select_routed_cells(
     directory: &Directory,
+    packed: Option<&PackedRoutes>,
     query: &EncodedQuery,
     target_score: Option<f32>,
 ) -> Vec<usize> {
@@ -49,13 +53,26 @@ pub(super) fn select_routed_cells(
         let CellEstimates {
             mut means,
             mut priorities,
+            squared_radii,
             max_score,
         } = match query.layout.metric {
-            Metric::Cosine => estimate_cells(simd, Metric::Cosine, directory, query, target_score),
-            Metric::Dot => estimate_cells(simd, Metric::Dot, directory, query, target_score),
-            Metric::Euclidean => {
-                estimate_cells(simd, Metric::Euclidean, directory, query, target_score)
+            Metric::Cosine => estimate_cells(
+                simd,
+                Metric::Cosine,
+                (directory, packed),
+                query,
+                target_score,
+            ),
+            Metric::Dot => {
+                estimate_cells(simd, Metric::Dot, (directory, packed), query, target_score)
             }
+            Metric::Euclidean => estimate_cells(
+                simd,
+                Metric::Euclidean,
+                (directory, packed),
+                query,
+                target_score,
+            ),
         };
         let (mut indexes, mut row_count) = (Vec::new(), 0.0);
         for index in list_greatest_values(simd, &priorities) {
@@ -65,11 +82,8 @@ pub(super) fn select_routed_cells(
                 indexes.push(index);
             }
         }
-        for ((means, priorities), group) in means.iter_mut().zip(&priorities).zip(&directory.groups)
-        {
-            let widths = map_lanes(|lane| {
-                group.squared_radii[lane] / select_max(max_score - means[lane], TINY)
-            });
+        for ((means, priorities), radii) in means.iter_mut().zip(&priorities).zip(&squared_radii) {
+            let widths = map_lanes(|lane| radii[lane] / select_max(max_score - means[lane], TINY));
             *means = select_lanes(
                 simd.find_greater_lanes(priorities, f32::MIN),
                 &widths,
@@ -108,7 +122,7 @@ fn list_greatest_values(
 fn estimate_cells(
     simd: impl CellSimd,
     metric: Metric,
-    directory: &Directory,
+    (directory, packed): (&Directory, Option<&PackedRoutes>),
     query: &EncodedQuery,
     target_score: Option<f32>,
 ) -> CellEstimates {
@@ -116,14 +130,17 @@ fn estimate_cells(
     let routing_error = ROUTING_ERROR_WEIGHT
         * query.layout.routing_quantizer.get_product_error()
         * squared_norm.sqrt();
-    let [mut all_means, mut all_priorities] =
-        [(); 2].map(|()| Vec::with_capacity(directory.groups.len()));
+    let [mut all_means, mut all_priorities, mut squared_radii] =
+        [(); 3].map(|()| Vec::with_capacity(directory.groups.len()));
     let mut max_scores = [if metric == Metric::Dot { f32::MIN } else { 0.0 }; LANE_COUNT];
     for index in 0..directory.groups.len() {
-        let group = directory.read_group(index);
+        let group = match packed {
+            Some(packed) => packed.read_routes(index),
+            None => directory.read_group(index).get_routes(),
+        };
         let (radii, mask) = (
-            &group.squared_radii,
-            simd.find_greater_lanes(&group.row_counts, 0.0),
+            group.squared_radii,
+            simd.find_greater_lanes(group.row_counts, 0.0),
         );
         let products = group.estimate_products(simd, &query.tables);
         let means = map_lanes(|lane| match metric {
@@ -148,11 +165,13 @@ fn estimate_cells(
             None => means,
         };
         all_means.push(means);
+        squared_radii.push(*radii);
         all_priorities.push(select_lanes(mask, &priorities, f32::MIN));
     }
     CellEstimates {
         means: all_means,
         priorities: all_priorities,
+        squared_radii,
         max_score: reduce_max(max_scores),
     }
 }

@@ -5,6 +5,7 @@ mod file;
 mod fixture;
 mod maintenance;
 mod nearest;
+mod packed_routes;
 mod recall;
 mod replacement;
 mod search;
