@@ -41,6 +41,14 @@ The drained budget was a suspect, and it nearly doubled the late reads (0.71 aga
 A node was pinged only while a call waited for it. If the hedge left before the ping, a dead node was never found silent, and got reads again whenever its avoidance ended. An empty budget had hidden that: with the reserve,
 `silent_leader_delays_no_read_after_the_election_and_is_used_after_its_return` failed in 15 of 15 runs. A call whose hedge wins now leaves its first node monitored, unless that has responded meanwhile.
 
-## Not measured
+## Real processes
 
-The change has not run on real processes that stall. The simulation has no Raft, and no stalls of the client.
+`peak` ran 900 queries/s and 200 writes/s for 10 s on three nodes and three shards, on five cores of a loaded 32-core virtual machine. A script paused each node with SIGSTOP, with the stalls above.
+Old and new builds alternated. The new one also has [journal 2081](2081-stalled-leaders.md) and unrelated changes, so this does not isolate a gain. No query failed, and no answer was incorrect.
+
+| Share of the time that each node is paused | p99 before, ms | After | Attempts per request |
+|---|---|---|---|
+| 7, 7, 7% | 20, 20 | 10, 10 | 1.02 → 1.03 |
+| 40, 7, 7% | 29, 28, 25 | 25, 20, 20 | 1.05 → 1.06 to 1.09 |
+
+The p99 is that of all queries. Not measured on real processes: a replica down, a client that stalls, the capacity of `peak`, and what each late query waited for.
