@@ -39,7 +39,8 @@ which is what identified the topic. A topic that only its edges identified is le
 | Aged, before | 1,884 to 1,916 | 93% | 0.993 | 0.987 |
 | Aged, after | 948 to 1,019 | 15% | 0.979 to 0.982 | 0.972 to 0.975 |
 
-So this gives up recall that the accident had added. Unfiltered queries have 0.989 either way. The rule's other half, the whole margin for a shard's share, cost them 4% and stays.
+So this gives up recall that the accident had added. Unfiltered queries have 0.989 either way. The rule's other half, the whole margin for a shard's share, cost them at most 4% and stays.
+The recall suite's phase `new-topic`, with 200,000 rows of `shard` and `topic_sums`, a forced graph and seed 2160, had 0.962 as the lowest of 36 means. That was at k = 1, which the change does not affect.
 
 **An audit class could scan forever.** In one run of four, 8.6% of the unfiltered queries began to scan instead of 1%, which raised their mean from about 1,900 to 3,029. By the code and the counters, a few misses had raised their margin
 until its truncation exceeded the width that costs a scan. Such a search is abandoned, and so never audited, and only audits lowered the margin. Now an abandoned search lowers it too. It leaves the deficit alone, because

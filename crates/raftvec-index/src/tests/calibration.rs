@@ -85,6 +85,15 @@ fn new_topic_gives_every_search_the_margin_with_which_it_was_measured() {
         ];
         assert_eq!(efforts.map(|effort| effort.unwrap().margin), expected);
     }
+    // With audits, a greater k needs it only if a signal exceeds its threshold, which is 0.
+    let audited_margins = [0.0, 1.0].map(|flatness| {
+        let features = QueryFeatures {
+            flatness,
+            ..QueryFeatures::default()
+        };
+        calibrations.get_effort(100, features, None).unwrap().margin
+    });
+    assert_eq!(audited_margins, [0.25, 1.0]);
 }
 
 fn maintain_until_indexed(fixture: &Fixture) {
