@@ -20,6 +20,8 @@ the hedge came late ([journal 2080](2080-early-hedges.md)). That delay is gone f
 The lateness of a timer would also see other stalls, but it rises with a node's own load, so busy nodes would pass leaderships around. Nodes on one machine report the same steal time, so this does nothing there, and
 **its gain is unmeasured.** Only the planner's model has tested it.
 
+**It was removed after [the second run](2101-second-run-on-144-machines.md).** Under a bulk load, one shard's leadership moved every 10 to 30 s, and each change aborted its tenant's split.
+
 **A quorum read starts after twice the usual round, within 5 to 20 ms,** instead of after 20. A failed poll is repeated after 5 ms instead of 25, doubling. With a simulated round trip of 2 ms, a read
 beside a silent leader takes under 10 ms instead of over 20.
 

@@ -8,7 +8,6 @@ use raftvec_api::limits::MAX_NAME_BYTES;
 use raftvec_api::{Error, Result};
 use raftvec_log::LogStore;
 use raftvec_replication::ReplicationConfig;
-use raftvec_resources::CpuTicks;
 use raftvec_snapshot::FileSystem;
 use raftvec_transfer::BlockingExecutor;
 use raftvec_transport::Transport;
@@ -37,8 +36,6 @@ pub struct ClusterConfig {
     pub replace_delay: Duration,
     /// The cores that the process may use.
     pub core_count: f32,
-    /// Reads the machine's CPU times. The default reports no steal time, as a simulation needs.
-    pub read_cpu_ticks: fn() -> CpuTicks,
     /// Settings of every replica on the node.
     pub replication: ReplicationConfig,
 }
@@ -55,7 +52,6 @@ impl Default for ClusterConfig {
             data_directory: PathBuf::new(),
             replace_delay: Duration::from_secs(600),
             core_count: 1.0,
-            read_cpu_ticks: CpuTicks::default,
             replication: ReplicationConfig::default(),
         }
     }

@@ -37,7 +37,6 @@ mod retry;
 mod shard_machine;
 mod size_meter;
 mod status;
-mod steal_meter;
 mod warnings;
 mod write_id_set;
 

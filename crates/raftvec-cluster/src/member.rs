@@ -15,7 +15,6 @@ use crate::catalog::{CATALOG_GROUP_ID, CatalogReplica, CatalogState};
 use crate::context::{CatalogVerificationLevel, NodeContext, REMOVAL_CHECK_MESSAGE};
 use crate::leader::{CatalogLeader, LeaderState};
 use crate::planner::{Instruction, ReplicaExtension, ReplicaReport};
-use crate::steal_meter::StealMeter;
 use crate::{LoadMeter, ShardMachine};
 
 /// The catalog leader plans again after this time, which lets it abandon a move.
@@ -192,7 +191,6 @@ pub(crate) struct Member<S> {
     pub describe_memory: Arc<dyn Fn() -> raftvec_api::MemoryUsage + Send + Sync>,
     pub leader_state: Arc<LeaderState>,
     pub quiescent_reports: Mutex<BTreeMap<GroupId, CachedReport>>,
-    pub steal_meter: Mutex<StealMeter>,
 }
 
 impl<S: ShardMachine> Member<S> {

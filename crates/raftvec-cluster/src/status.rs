@@ -80,8 +80,6 @@ impl<S: ShardMachine> Member<S> {
             extension: ReportExtension {
                 max_cluster_version: api::MAX_CLUSTER_VERSION,
                 core_count: self.context.config.core_count,
-                steal_percent: (self.steal_meter.lock())
-                    .sample_steal_percent(self.context.config.read_cpu_ticks),
                 is_memory_full: memory.is_full,
                 lacks_join_address: self.context.lacks_join_address(),
                 may_lack_join_address: self.context.may_lack_join_address(),

@@ -5,7 +5,6 @@ mod cpu;
 mod deadline;
 mod memory_budget;
 mod memory_meter;
-mod steal;
 mod thread_limit;
 
 pub use cpu::{get_background_thread_count, get_core_count, get_cpu_quota};
@@ -14,5 +13,4 @@ pub use memory_budget::{
     MAX_SMALL_REQUEST_BYTES, MemoryBudget, MemoryRefusal, MemoryStatus, Reservation, ReservedTotal,
     attach_guard, enable_memory_budget, get_memory_budget,
 };
-pub use steal::{CpuTicks, read_cpu_ticks};
 pub use thread_limit::get_max_blocking_thread_count;

@@ -97,7 +97,6 @@ pub struct NodeConfig {
 impl NodeConfig {
     pub(crate) fn build_cluster_config(&self) -> anyhow::Result<ClusterConfig> {
         Ok(ClusterConfig {
-            read_cpu_ticks: raftvec_resources::read_cpu_ticks,
             core_count: raftvec_resources::get_cpu_quota()
                 .unwrap_or(raftvec_resources::get_core_count() as f64)
                 as f32,

@@ -368,7 +368,6 @@ impl<S: ShardMachine> SharedState<S> {
             describe_memory: resources.describe_memory,
             leader_state: Arc::default(),
             quiescent_reports: Default::default(),
-            steal_meter: Default::default(),
         };
         (member, reconciler)
     }

@@ -63,9 +63,6 @@ pub(crate) struct ReportExtension {
     /// Whether no address in the node's `--join` is known to be another node's.
     #[prost(bool, tag = "21")]
     pub may_lack_join_address: bool,
-    /// The share of the machine's CPU time that its hypervisor has lately withheld.
-    #[prost(uint32, tag = "30")]
-    pub steal_percent: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -1,6 +1,5 @@
 mod expected_load;
 mod layout;
-mod leaders;
 mod load;
 mod model;
 mod model_load;

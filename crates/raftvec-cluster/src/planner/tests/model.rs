@@ -40,7 +40,6 @@ pub struct ModelCluster {
     pub is_resizing: bool,
     /// Nodes that are not listed have speed 1.
     pub speeds: BTreeMap<NodeId, f64>,
-    pub steal_percents: BTreeMap<NodeId, u32>,
     /// Overrides `shard_size_mib`.
     pub sizes_mib: BTreeMap<GroupId, u64>,
     pub resident_mib: BTreeMap<GroupId, u64>,
@@ -81,7 +80,6 @@ impl ModelCluster {
             recovering_node_id: None,
             is_resizing: false,
             speeds: BTreeMap::new(),
-            steal_percents: BTreeMap::new(),
             sizes_mib: BTreeMap::new(),
             resident_mib: BTreeMap::new(),
             tables: BTreeMap::new(),
@@ -209,9 +207,6 @@ impl ModelCluster {
                         .read_replica_ids = read_replica_ids;
                 }
             }
-        }
-        for (&node_id, &percent) in &self.steal_percents {
-            reports.entry(node_id).or_default().extension.steal_percent = percent;
         }
         let observe_node = |&node_id: &NodeId| {
             let stop_time_s = self.stop_times_s.get(&node_id);
