@@ -1,0 +1,67 @@
+"""With a graph, a minority of the queries keeps a low recall while the others hide it from the audits.
+
+A vector is the sum of a language's offset and a passage's content. MINORITY_SHARE of the queries
+paraphrase a passage in another language. With --control all do, so the audits detect their misses.
+The low --graph-threshold stands for a table that is large enough to prefer its graph.
+"""
+
+import numpy as np
+
+from harness.cluster import Cluster
+from harness.script import IS_CONTROL, run_script, wait_until
+
+COLLECTION, MIN_RECALL, K = "/collections/c", 0.95, 4
+DIMENSION, LANGUAGE_COUNT, PASSAGE_COUNT = 128, 4, 200_000
+POOL_SIZE, BATCH_SIZE, BATCH_COUNT = 800, 20, 1_000
+MINORITY_SHARE = 1.0 if IS_CONTROL else 0.05
+rng = np.random.default_rng(1)
+
+
+def normalize_rows(vectors):
+    return (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.float32)
+
+
+def sample_directions(count, exponent=0.0):
+    scales = np.arange(1, DIMENSION + 1) ** (-exponent / 2)
+    return normalize_rows(rng.normal(size=(count, DIMENSION)) * scales)
+
+
+def generate_vectors():
+    """Return the stored vectors, and POOL_SIZE ordinary queries followed by as many paraphrases."""
+    contents = 1.5 * sample_directions(PASSAGE_COUNT + POOL_SIZE, 0.6)
+    offsets = sample_directions(LANGUAGE_COUNT)
+    languages = rng.integers(LANGUAGE_COUNT, size=len(contents))
+    vectors, ordinary = np.split(normalize_rows(offsets[languages] + contents), [PASSAGE_COUNT])
+    ids = rng.choice(PASSAGE_COUNT, POOL_SIZE)
+    other_offsets = offsets[(languages[ids] + 1) % LANGUAGE_COUNT]
+    paraphrases = normalize_rows(other_offsets + contents[ids] + 0.2 * sample_directions(POOL_SIZE))
+    return vectors, np.concatenate([ordinary, paraphrases])
+
+
+def find_violations():
+    vectors, queries = generate_vectors()
+    expected_ids = [set(np.argpartition(-vectors @ query, K)[:K].tolist()) for query in queries]
+    recalls = []
+    with Cluster(1, options=["--graph-threshold=8000"]) as cluster:
+        config = {"size": DIMENSION, "distance": "Cosine"}
+        cluster.create_collection("c", vectors=config, replication_factor=1)
+        np.save(cluster.root / "vectors.npy", vectors)
+        cluster.check_command(0, "import", "c", cluster.root / "vectors.npy", "--first-id=0")
+        wait_until(lambda: cluster.call(0, "GET", COLLECTION)["status"] == "green", 200)
+        for _ in range(BATCH_COUNT):
+            is_paraphrase = rng.random(BATCH_SIZE) < MINORITY_SHARE
+            indexes = rng.integers(POOL_SIZE, size=BATCH_SIZE) + POOL_SIZE * is_paraphrase
+            body = {"searches": [{"query": queries[i].tolist(), "limit": K} for i in indexes]}
+            results = cluster.call(0, "POST", f"{COLLECTION}/points/query/batch", body)
+            recalls += [
+                len({hit["id"] for hit in result["points"]} & expected_ids[index]) / K
+                for index, result in zip(indexes, results)
+                if index >= POOL_SIZE
+            ]
+    # The first half lets the audits adapt.
+    recall = np.mean(recalls[len(recalls) // 2 :])
+    print(f"paraphrases: {recall=:.3f}")
+    return [f"paraphrases: {recall=:.3f} is under {MIN_RECALL}"] if recall < MIN_RECALL else []
+
+
+run_script(find_violations)
