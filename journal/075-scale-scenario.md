@@ -4,7 +4,7 @@ Journal 107 has the runs on separate machines.
 
 ## Problem
 
-The brief's deployment has 144 machines and 150 M rows. One load generator cannot send 25,000
+The target deployment has 144 machines and 150 M rows. One load generator cannot send 25,000
 queries/s to it and keep the whole record, and it cannot stop or start remote processes.
 
 ## Decisions

@@ -12,7 +12,7 @@ The plan was to rebuild each cell that has had a removal. Reading the code showe
 
 | Option | Cost per row | Verdict |
 |---|---|---|
-| Track each centroid's contributors | Less only if few cells change. At the brief's write rate, 94% lose a row within one purge of 7 minutes (computed). | It cannot change the frame, which all cells share. |
+| Track each centroid's contributors | Less only if few cells change. At the deployment's write rate, 94% lose a row within one purge of 7 minutes (computed). | It cannot change the frame, which all cells share. |
 | Migrate to a new table | 8 to 66 µs, and 150 to 950 with a graph (journal 1401) | It renumbers the slots, and so loses the graph. |
 | Re-encode inside the purge's save | As the next | The save's rows lack later appends, and log trimming would wait for it. |
 | **A replacement inside `CellIndex`** | **3.9 to 4.9 µs at 768-d** (3 M rows, three runs, thread CPU) | Chosen. |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Users keep backups in S3. `raftvec backup` wrote only a directory, so the 650 GB of the brief's deployment would pass through
+Users keep backups in S3. `raftvec backup` wrote only a directory, so the 650 GB of the target deployment would pass through
 one machine's link and disk, and then through `rclone`.
 
 ## Options

@@ -8,7 +8,7 @@ because the last backup was older than all that. A recovery point must be at mos
 ## Incremental backups or an archived log
 
 One shard of 120,000 rows at 768 dimensions in 188 tenants of Zipf sizes, 405 MB, with 83 single upserts a second, which is a 48th of the
-brief's rate. Debug build, two loaded cores of a 32-core virtual machine, SeaweedFS over loopback. Only the first design was built; the
+deployment's rate. Debug build, two loaded cores of a 32-core virtual machine, SeaweedFS over loopback. Only the first design was built; the
 log's figures are computed from the vectors' size.
 
 | For each shard and 20 s | Incremental backup, five points | Archived log |

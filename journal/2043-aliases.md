@@ -9,7 +9,7 @@ answer, so a stale router would write to the old one without an error.
 |---|---|
 | Use the cached topology | Wrong for up to 5 s, and without limit behind a partition |
 | Ask the catalog in each request | A round trip to one leader for each query |
-| Record the alias in the shards, and check it there | Independent of the catalog, but a switch becomes a broadcast with partial outcomes, like a schema change. That is excluded from this round. |
+| Record the alias in the shards, and check it there | Independent of the catalog, but a switch becomes a broadcast with partial outcomes, like a schema change. That was out of scope for this release. |
 | **A lease** | A router uses its aliases for 3 s from the start of a linearizable fetch, and renews in the background after 0.5 s. A change waits for 3.15 s before it is acknowledged. |
 
 The lease is as long as the 5 s timeout of Qdrant's clients allows. Its cost is that aliases fail after 3 s without the catalog. It assumes that the

@@ -18,12 +18,12 @@ read replicas change.
 
 | Promise | Source | Check |
 |---|---|---|
-| Acknowledged writes survive, deleted items stay deleted, refused writes never apply | Brief | Each key of each read equals an allowed state. Refused writes are in no state. |
+| Acknowledged writes survive, deleted items stay deleted, refused writes never apply | Requirements | Each key of each read equals an allowed state. Refused writes are in no state. |
 | A retry applies once, also across moves and the upgrade | guarantees, resharding | The same, and the retry's `affected_count` equals the first. |
 | A read without a token is linearizable | guarantees | No state before one that was acknowledged, or read by anyone, before its start |
-| A token covers the session's writes and reads; staleness is bounded | Brief, guarantees | No state before the token's write, the session's last read, or `max_staleness_ms` |
+| A token covers the session's writes and reads; staleness is bounded | Requirements, guarantees | No state before the token's write, the session's last read, or `max_staleness_ms` |
 | Batches, and deletes and edits in steps, are atomic on a shard | limits | All keys of a tenant on one shard match one state. Counts of 36,000 items are those of a state. |
-| One generation for each result; backfill attaches no stale vector | Brief, guarantees | Each score identifies its generation and its upsert. A second collection migrates continuously while its tenants move. |
+| One generation for each result; backfill attaches no stale vector | Requirements, guarantees | Each score identifies its generation and its upsert. A second collection migrates continuously while its tenants move. |
 | Versions increase, and survive moves and restores | resharding | One version for each write of a key, greater than the earlier ones |
 | A request for all tenants covers each once | resharding | The item count of the second collection is exact. |
 | A backup is one instant after its start | guarantees | One time exists at which all restored ranges had their states. |
