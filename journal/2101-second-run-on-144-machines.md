@@ -48,9 +48,9 @@ In steady state, the median node computed for 27% of the time, was in the kernel
 | Obstacle | Measurement | Next step |
 |---|---|---|
 | The largest tenant's queries are dear, and wait for four shards. | 1.8 ms for each shard request on 3.9 M rows, with 13 replicas of each shard. Their median is 9 to 15 ms and their p99 75 to 97 after the first 15 s, except during the return with disks. On one such node, scans of cells took four times as much as the beam. | Find which queries scan. This build lacks the contiguous routing codes of journal 2160. Hedges should follow a query's expected cost, not its shard's mean. |
-| The first seconds of traffic | The p99 was 950 ms in the first second, and over 70 for most of 25 s. | Not attributed. New connections, audits that start from nothing, and vectors on disk are the suspects. |
+| The first seconds of traffic | The p99 was 950 ms in the first second, and over 70 for most of 25 s. | Not attributed. Six more read replicas were copied in the first 40 s. New connections, audits that start from nothing, and vectors on disk are the other suspects. |
 | The hosts' stalls | They took 42% of one node in steady state, 54% during the empty return, and a third of one load generator. | Latency counts the generator's stalls too. [Journal 2081](2081-stalled-leaders.md) has the limit for reads without a token. |
-| An empty return costs kernel time everywhere. | The median node's kernel share rose from 18 to 26%, and its shard's p99 from 31 to 43 ms. | Part of that may be the rate limiter of the emulated link. Measure a return without it. |
+| An empty return costs kernel time everywhere. | The median node's kernel share rose from 18 to 26%, and its shard's p99 from 31 to 43 ms. | The link was full for 40 s, and part of the cost may be that of its rate limiter. Measure a return without it. |
 | Read replicas fill nodes. | 56 existed before the first query. Two writes got `MEMORY_FULL` from a follower of shard 31, two of whose nodes held one. | The planner must leave room for the second generation and for a download. |
 
 **A wrong guess.** The leadership rule had a correlation behind it and passed the planner's model, which has no moves in progress and no noise in its steal times.
