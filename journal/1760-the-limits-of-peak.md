@@ -78,8 +78,24 @@ client's runtime. That removed 6% of its samples in `clock_nanosleep`, but no ru
 
 ## Three pairs against 0.3.0
 
-fb3b28b0 alternated with 3cfc68e2, and no run waited over 15 s for the host's CPUs. The manual has the table. **16,000 queries/s were valid in only one of three runs,** so run 4 was
+fb3b28b0 alternated with 3cfc68e2, and no run waited over 15 s for the host's CPUs. **16,000 queries/s were valid in only one of three runs,** so run 4 was
 a favorable sample. No lower rate was tried, and the capacity of 30,000 for the burst was assumed. 9ac836f4 then made searches scan every cell, which no run here includes.
+
+| | 0.4.0 | | 0.3.0 | |
+|---|---|---|---|---|
+| Queries/s | 16,000 | 20,000 | 4,000 | 8,000 |
+| **Runs that are valid through both outages** | **1 of 3** | 0 | **3 of 3** | 0 |
+| Without an outage: worst shard's p99, ms | 24, 25, 32 | 17, 23, 19 | 10, 10, 9 | 22, 29, 22 |
+| Empty return: worst shard's p99, ms | 26, 6,500, 2,400 | 29, 44, 41 | 25, 31, 23 | 230, failed, 87 |
+| Its failed queries | 0, 42, 1 | 0 | 0 | 7, 511, 0 |
+| Its time to serve, s | 5.3, 9.9, 4.2 | 4.0, 4.8, 4.5 | 3.1, 3.9, 3.1 | 48, 33, 41 |
+| Return with disks: worst shard's p99, ms | 22, 210, failed | failed | 17, 17, 18 | 130, failed, 48 |
+| Its failed queries | 0, 18, 151 | 475, 933, 356 | 0 | 0, 309, 0 |
+| Its time to serve, s | 1.3, 2.1, 1.5 | 1.3, 1.5, 1.6 | 1.3, 1.1, 1.3 | 1.3, 1.8, 1.4 |
+| Server cores in use without an outage | 14.5–16.0 | | 11.5–12.5 | 18.7–20.0 |
+| Shard requests per query | 1.5–1.6 | | 3.3–3.4 | |
+| Load until indexed, rows/s | 61,000–93,000 | | 39,000–47,000 | |
+| Failed queries in the write burst, at 24,000 queries/s | 716, 3,260, 0 | | | |
 
 The return with disks failed queries in five of six trials, as in limit 1. Two failures are new. Both were in a run's first empty return, about 15 s after the aging, and the later return at 20,000 was valid each time:
 
