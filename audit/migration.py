@@ -97,7 +97,7 @@ class Migrator:
             await self.repeat_request("POST", ADMIN_PATH + "/backfill", {**body, "points": points})
 
     async def run_migrations(self) -> None:
-        """Runs the steps of docs/re-embedding.md again and again."""
+        """Runs the steps of docs/guides/re-embedding.md again and again."""
         specification = {"size": 2, "distance": "Dot"}
         body = {"vectors": {"g0": specification}, "shard_number": 2, "sharding_method": "custom"}
         await self.repeat_request("PUT", COLLECTION_PATH, body)

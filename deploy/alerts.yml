@@ -1,5 +1,5 @@
 # Example alerts for one cluster with three replicas of each shard, scraped as job "raftvec".
-# docs/runbook.md says what to do about each.
+# docs/guides/runbook.md says what to do about each.
 groups:
   - name: raftvec
     rules:

@@ -1,4 +1,4 @@
-# Three nodes. docs/containers.md has the steps, and creates the Secret `raftvec-credentials`.
+# Three nodes. docs/guides/containers.md has the steps, and creates the Secret `raftvec-credentials`.
 apiVersion: v1
 kind: Service
 metadata:

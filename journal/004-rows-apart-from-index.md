@@ -12,7 +12,7 @@ block by block, or fetched from two peers at once.
 The state machine is an exact row store that the log alone determines. The index is derived from it
 and refers to rows by number. Applying an entry copies and quantizes vectors and computes no
 distance between rows. A lost index file costs relinking and nothing else.
-[docs/storage.md](../docs/storage.md) describes the result.
+[docs/storage.md](../docs/internals/storage.md) describes the result.
 
 The alternatives below were rejected by reasoning, not built.
 

@@ -1,7 +1,7 @@
 # 021: Independent audit
 
 This is an independent audit by a model that did not write the code. It listed the promises (now in
-[docs/guarantees.md](../docs/guarantees.md)), checked them with its own client and checker, and read
+[docs/guarantees.md](../docs/reference/guarantees.md)), checked them with its own client and checker, and read
 the safety-critical code. The client uses Python's standard library over HTTP, shares nothing with
 `raftvec-history` or `raftvec-faults`, and is not in this repository. The auditor wrote the fixes
 for findings 1 to 3, so those fixes have had no independent review.

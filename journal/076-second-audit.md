@@ -1,7 +1,7 @@
 # 076: Independent audit after the speed work
 
 A model that wrote none of the product audited the changes since 2161c96. It took the promises from
-the requirements, the README and `docs/`; [docs/guarantees.md](../docs/guarantees.md) lists them. The
+the requirements, the README and `docs/`; [docs/guarantees.md](../docs/reference/guarantees.md) lists them. The
 auditor wrote the fixes for findings 1 and 3, and nobody else has reviewed those.
 
 ## Method

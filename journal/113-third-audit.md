@@ -7,7 +7,7 @@ on rare topics.** The recall runs used f9945f5, whose index code is the same.
 
 ## Promises and method
 
-The promises come from the requirements and from `docs/`; [docs/guarantees.md](../docs/guarantees.md)
+The promises come from the requirements and from `docs/`; [docs/guarantees.md](../docs/reference/guarantees.md)
 lists them. The auditor read the diff, and extended the Python clients and checkers of journals 021 and
 076, which are not in this repository. They drive release processes over HTTP, on 16 cores of one busy
 virtual machine. Peer connections pass through proxies.

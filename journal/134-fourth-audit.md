@@ -7,7 +7,7 @@ before that. **Two single means under 0.95 on 8d020b0 have no fix** (findings 4 
 
 ## Promises and method
 
-The promises come from the requirements and from `docs/`; [docs/guarantees.md](../docs/guarantees.md)
+The promises come from the requirements and from `docs/`; [docs/guarantees.md](../docs/reference/guarantees.md)
 lists them. The auditor read the diff, and extended the Python clients and checkers of journal 113,
 which are not in this repository. They drive release processes over HTTP, on 16 cores of one busy
 virtual machine with AVX-512. Peer connections pass through proxies.

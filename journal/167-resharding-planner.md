@@ -44,7 +44,7 @@ whose model is exact. Concurrent writers of one key during a move are covered on
 ## Results
 
 The gate was to spread 1 M items in 200 tenants from three nodes to nine within five minutes, without a
-failed request. It takes 21 to 26 s ([measurements](../docs/resharding.md#measurements)). The figures
+failed request. It takes 21 to 26 s ([measurements](../docs/internals/resharding.md#measurements)). The figures
 for 150 M items above are from the planner alone; no cluster of that size has been resharded.
 
 Twelve runs of `raftvec-bench faults`, on a debug build with the planner on, had 536 faults and 1,918

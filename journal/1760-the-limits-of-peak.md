@@ -4,7 +4,7 @@
 
 Full-size runs of `peak` on 32-core virtual machines (AMD EPYC; runs 2 to 4 without AVX-512). A load takes 100 s, so runs 2 and 3 used a throwaway build that switched
 variants in one loaded cluster, and logged each wait of over 35 ms with its node. It had frame pointers, and `perf` sampled three nodes. All four runs
-precede the recall fixes, and only runs 2 and 3 had the cells in huge pages. [The manual](../docs/benchmarks.md#the-deployment-on-one-machine) has later figures.
+precede the recall fixes, and only runs 2 and 3 had the cells in huge pages. [The manual](../docs/reference/benchmarks.md#the-deployment-on-one-machine) has later figures.
 
 | Run | Commit | Wait for the host's CPUs, s | Use |
 |---|---|---|---|

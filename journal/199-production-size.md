@@ -4,7 +4,7 @@
 
 `raftvec-bench scale --dimension 768` against separate AMD EPYC virtual machines with TLS. A reboot is
 `SIGKILL`, dropping the page cache and 10 s of waiting; the host's cache was not controlled. Another process
-occupied all memory above the limit. [Sizing](../docs/sizing.md#768-dimensions) has the results.
+occupied all memory above the limit. [Sizing](../docs/guides/sizing.md#768-dimensions) has the results.
 
 In the single-shard run two nodes stayed on 0.1.0, and the third changed its version and limit between
 outages, on the same files. Busy cores are those of the whole process, from 15 to 30 s after it served.

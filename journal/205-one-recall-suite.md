@@ -9,7 +9,7 @@ that keep two of 129 components.
 ## The suite
 
 The `recall_suite` example has 23 kinds of synthetic data and 13 kinds of query from journals 080 to 134, and
-reads embeddings of Debian's documentation with its real questions. [The index](../docs/index.md#the-recall-suite)
+reads embeddings of Debian's documentation with its real questions. [The index](../docs/internals/index.md#the-recall-suite)
 describes it. All figures here are from 8-core virtual machines, with 200,000 rows.
 
 ## The two findings, on the graph of 0.1.0

@@ -58,7 +58,7 @@ Each change since 1760 was not measured by itself here, and the failure was not 
 
 ## Three pairs against 0.3.0
 
-8a6e167f alternated with 3cfc68e2. It adds early hedges and expected read replicas to the build above. [The manual](../docs/benchmarks.md#the-deployment-on-one-machine) has the tables.
+8a6e167f alternated with 3cfc68e2. It adds early hedges and expected read replicas to the build above. [The manual](../docs/reference/benchmarks.md#the-deployment-on-one-machine) has the tables.
 
 | Run | Wait for the host, s | 18,000 | 21,000 |
 |---|---|---|---|

@@ -79,7 +79,7 @@ The audit's own mistakes caused these reports and gaps:
 
 - The purge status is one flag for the cluster, and every move or tenant deletion starts another purge. With a
   move every 1.2 s it was never complete in 120 s, in three runs, nor in a fourth with repeated tenant deletions.
-  That agrees with [purge.md](../docs/purge.md), but a busy cluster cannot confirm one tenant's purge. Without
+  That agrees with [purge.md](../docs/guides/purge.md), but a busy cluster cannot confirm one tenant's purge. Without
   those, a purge under faults took 7 to 88 s.
 - A backup tries each replica once, and fails within seconds during an outage of a majority. Each of the 13 such
   failures that were examined had no serving replica of the named shard.

@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one problem, the options with their measurements, and the decision. Entries describe the code of their time;
-the [manual](../README.md#documentation) describes today's, and the [glossary](../docs/glossary.md) defines its terms. This page lists the
+the [manual](../README.md#documentation) describes today's, and the [glossary](../docs/reference/glossary.md) defines its terms. This page lists the
 entries that explain today's design, and then the [superseded](#superseded) ones.
 
 Numbers have gaps, and follow the releases: up to 134 for 0.1.0, to 251 for 0.2.0, to 1270 for 0.3.0, and from 1300 for 0.4.0.

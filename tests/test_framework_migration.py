@@ -1,4 +1,4 @@
-"""Old and new clients of unmodified frameworks overlap, as docs/re-embedding.md describes."""
+"""Old and new clients of unmodified frameworks overlap, as in docs/guides/re-embedding.md."""
 
 import functools
 import re
@@ -74,7 +74,7 @@ class LlamaIndexApplication:
 @pytest.fixture
 def connect_dual_client(cluster: Any, tmp_path: Path) -> Callable[..., QdrantClient]:
     """The constructor of the manual's `DualWriteClient`."""
-    manual = (Path(__file__).parents[1] / "docs/re-embedding.md").read_text()
+    manual = (Path(__file__).parents[1] / "docs/guides/re-embedding.md").read_text()
     blocks = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
     [source] = (block for block in blocks if "class DualWriteClient" in block)
     (tmp_path / "client.py").write_text(source)

@@ -1,4 +1,4 @@
-"""A client generated from the .proto files, used as docs/grpc-api.md describes."""
+"""A client generated from the .proto files, used as docs/reference/grpc-api.md describes."""
 
 import importlib
 import secrets

@@ -10,7 +10,7 @@ import pytest
 from local_cluster import run_cluster
 
 ROOT = Path(__file__).parent.parent
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
 DOCUMENTED_URL = "http://127.0.0.1:6333"
 
 
@@ -45,13 +45,13 @@ def test_guarantees_name_existing_tests():
         *ROOT.glob("tests/test_*.py"),
     ]
     source = "".join(path.read_text() for path in paths)
-    names = re.findall(r"`((?:[a-z\d]+_){3,}[a-z\d]+)`", (ROOT / "docs/guarantees.md").read_text())
+    names = re.findall(r"`((?:[a-z\d]+_){3,}[a-z\d]+)`", (ROOT / "docs/reference/guarantees.md").read_text())
     assert names
     assert set(names) - set(re.findall(r"(?:fn|def) (\w+)", source)) == set()
 
 
 def test_quick_start_runs(binary, tmp_path):
-    text = (ROOT / "docs/quick-start.md").read_text().split("## Write and search")[1]
+    text = (ROOT / "docs/guides/quick-start.md").read_text().split("## Write and search")[1]
     interpreters = {"sh": ["bash", "-e"], "python": [sys.executable]}
     outputs = []
     with run_cluster(binary, tmp_path) as cluster:

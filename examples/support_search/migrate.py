@@ -84,7 +84,7 @@ class Application:
 
 
 def migrate_collection(application: Application) -> None:
-    """Takes each step of docs/re-embedding.md."""
+    """Takes each step of docs/guides/re-embedding.md."""
     admin = Session(application.http)
     path = f"/raftvec/collections/{application.collection}/generations"
     print("1. Add the generation, and make the writers send both vectors")

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The steps of the full deployment's benchmark on one of its machines. See docs/scale.md.
+# The steps of the full deployment's benchmark on one of its machines. See docs/reference/scale.md.
 #
 #   machine.sh serve HOST RACK JOIN        Starts a node and the sampler.
 #   machine.sh reboot DOWNTIME_S           Kills the node, drops its files from the page cache, and starts it again.

@@ -1,6 +1,6 @@
 """A move freezes a tenant for a copy of most of its rows if payload edits by filter overlap three rounds.
 
-docs/resharding.md: "The tenant's writes wait for about five commits at the end."
+docs/internals/resharding.md: "The tenant's writes wait for about five commits at the end."
 Usage: python SCRIPT BINARY PORT [--control]. The control sends no edits.
 """
 

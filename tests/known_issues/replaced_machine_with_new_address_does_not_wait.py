@@ -1,6 +1,6 @@
 """A replaced machine at a new address takes its name back from a replacement that pauses for 8 s.
 
-Promise: docs/rejoin.md: it does so only after the replacement has not answered for 30 s.
+Promise: docs/internals/rejoin.md: it does so only after the replacement has not answered for 30 s.
 Trigger: the replacement has the old machine's former address.
 Cause: the catalog records only addresses, so this looks like an address change (journal 1099).
 `--control` gives the replacement a new address too.

@@ -2,7 +2,7 @@
 //!
 //! A backup is one snapshot of each shard, all of one instant, graphs included. Snapshot files are
 //! named by their content, so a backup copies only the files that are not stored yet.
-//! `docs/data.md` describes the layout and the guarantees.
+//! `docs/guides/data.md` describes the layout and the guarantees.
 
 mod backup;
 mod bucket;

@@ -1,7 +1,7 @@
 //! Moves rows between a collection and JSON Lines or .npy files, or a restored collection, in
 //! bounded memory.
 //!
-//! `docs/data.md` describes the formats and the guarantees.
+//! `docs/guides/data.md` describes the formats and the guarantees.
 
 mod batch;
 mod export;

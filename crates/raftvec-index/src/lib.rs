@@ -2,7 +2,7 @@
 //!
 //! A [`GenerationIndex`] keeps short codes of every tenant's vectors in cells, adds a proximity
 //! graph to large tenants in the background, and reranks candidates on the original vectors. The
-//! caller's [`RowSource`] alone decides which rows are visible. `docs/index.md` describes the algorithms.
+//! caller's [`RowSource`] alone decides which rows are visible. `docs/internals/index.md` describes the algorithms.
 
 mod audit;
 mod block_bitmap;

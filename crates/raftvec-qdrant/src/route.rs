@@ -2,7 +2,10 @@
 
 /// A route of the REST API. It also determines the message of the response.
 #[derive(Clone, Copy, Debug, PartialEq)]
-#[expect(missing_docs, reason = "docs/http-api.md describes each route")]
+#[expect(
+    missing_docs,
+    reason = "docs/reference/http-api.md describes each route"
+)]
 pub enum Route {
     GetVersion,
     ListCollections,

@@ -4,7 +4,7 @@
 //! silently truncated disk breaks that assumption. Such a replica polls its group for an upper
 //! bound on what it may have forgotten: a term, in which it no longer votes, and a log id, the
 //! *floor*. Until its durable log reaches the floor it does not campaign, and it votes only for
-//! candidates at or above the floor. `docs/rejoin.md` gives the rule and its limits.
+//! candidates at or above the floor. `docs/internals/rejoin.md` gives the rule and its limits.
 //!
 //! The crate has no I/O and no clock, so the replication layer and the model checker run the same
 //! code. The type parameter `L` is a log id, ordered by term and then by index.

@@ -2,7 +2,7 @@
 //!
 //! A node has one [`ReplicaHost`], and one [`Replica`] for each Raft group that it hosts. A replica
 //! feeds committed commands to a [`StateMachine`], saves and loads its snapshots, and decides when
-//! it may be read. `docs/replication.md` describes the protocol.
+//! it may be read. `docs/internals/replication.md` describes the protocol.
 //!
 //! The crate uses only tokio's clock, seeded randomness and the caller's blocking executor, so it
 //! runs unchanged in a deterministic simulation.

@@ -2,7 +2,7 @@
 //!
 //! Each shard keeps a [`Placement`] for each tenant that it has helped to move. The leader of the
 //! tenant's home shard runs a [`Coordinator`], which sends the steps of one attempt. See
-//! docs/resharding.md.
+//! docs/internals/resharding.md.
 
 mod coordinator;
 mod forecast;

@@ -3,7 +3,7 @@
 //! A snapshot is a small [`Manifest`] over immutable, block-checksummed files that are named by
 //! their content, so successive snapshots and different replicas share unchanged files. A
 //! [`Repository`] holds the snapshots of one Raft group. All I/O is synchronous and goes through
-//! [`FileSystem`]. `docs/snapshots.md` describes the formats.
+//! [`FileSystem`]. `docs/internals/snapshots.md` describes the formats.
 
 mod confirmation;
 mod data_file;

@@ -2,7 +2,7 @@
 //!
 //! The state is a function of the log alone. It does not depend on the CPU, on how entries are
 //! batched, or on when snapshots are taken and restored. Only the vector indexes differ between
-//! replicas, and they never decide which items are visible. `docs/storage.md` describes the
+//! replicas, and they never decide which items are visible. `docs/internals/storage.md` describes the
 //! structure and the file formats.
 
 mod apply;

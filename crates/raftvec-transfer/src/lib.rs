@@ -1,7 +1,7 @@
 //! Transfer of snapshots between replicas.
 //!
 //! A [`Fetcher`] pulls the blocks that its repository lacks from the [`Donor`]s of all peers at
-//! once, and verifies each block before writing it. `docs/snapshots.md` describes the protocol.
+//! once, and verifies each block before writing it. `docs/internals/snapshots.md` describes the protocol.
 //!
 //! The crate reads only tokio's clock and uses no randomness, so with [`BlockingExecutor::Inline`]
 //! it is deterministic on a current-thread runtime.

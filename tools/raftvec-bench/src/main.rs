@@ -1,4 +1,4 @@
-//! The `raftvec-bench` command. `docs/benchmarks.md` defines its scenarios and figures.
+//! The `raftvec-bench` command. `docs/reference/benchmarks.md` defines its scenarios and figures.
 
 mod churn;
 mod closed_loop;

@@ -9,7 +9,7 @@
 //! Safety is checked as entries are applied and requests finish. After the last fault, every
 //! replica must serve again and hold every entry that was ever applied. Then a voter is lost
 //! for good, and the others must recover from one more failure. They get an operator's command only
-//! for a wait that `docs/rejoin.md` documents. Each run ends with one incident of the runbook.
+//! for a wait that `docs/internals/rejoin.md` documents. Each run ends with one incident of the runbook.
 
 mod arbiter;
 mod cluster;

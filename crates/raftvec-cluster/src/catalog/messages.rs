@@ -1,7 +1,7 @@
 //! The protobuf messages of the catalog's state, from cluster version 4.
 //!
 //! To store more, add a field with an unused tag, whose default means what its absence meant. Never
-//! remove a field or change its type. `docs/file-formats.md` has the reasons.
+//! remove a field or change its type. `docs/reference/file-formats.md` has the reasons.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 //! Measures recall and CPU time for each kind of data, query and request, in each phase of an index.
 //!
 //! It prints a tab-separated line for each mean, and fails if one is under 0.95. Lines that start with
-//! `#` describe the index. `docs/index.md` has the commands.
+//! `#` describe the index. `docs/internals/index.md` has the commands.
 
 mod data;
 mod filter;

@@ -15,7 +15,7 @@ const PHASES: [Phase; 5] = [
     Phase::Recovering,
 ];
 
-/// The fields of a [`Placement`], as part of a shard's state file. `docs/file-formats.md` has the
+/// The fields of a [`Placement`], as part of a shard's state file. `docs/reference/file-formats.md` has the
 /// rules for changes.
 #[derive(Clone, PartialEq, prost::Message)]
 #[expect(missing_docs, reason = "`Placement` documents the fields")]

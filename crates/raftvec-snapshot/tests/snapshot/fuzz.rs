@@ -110,7 +110,7 @@ fn mutated_data_file_never_yields_wrong_content() {
     }
 }
 
-/// Encodes a file of one block as `docs/snapshots.md` specifies.
+/// Encodes a file of one block as `docs/internals/snapshots.md` specifies.
 fn encode_data_file(file: &FileRef, content: &[u8]) -> Vec<u8> {
     let identity = [
         &file.hash.to_le_bytes()[..],

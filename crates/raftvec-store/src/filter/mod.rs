@@ -1,4 +1,4 @@
-//! Evaluates filters with payload indexes. `docs/filters.md` describes the design.
+//! Evaluates filters with payload indexes. `docs/reference/filters.md` describes the design.
 //!
 //! An index covers one payload key in one [`Block`](block::Block) of rows. It is derived data that
 //! maintenance builds and snapshots save. A row that no index covers is tested by parsing its

@@ -1,7 +1,7 @@
 //! The removal of dead rows from all segments, however few they are.
 //!
 //! A *sweep* visits every segment once, in the log entries that the leader proposes for it. The
-//! replicas then replace the snapshots and the log that precede it (`docs/purge.md`).
+//! replicas then replace the snapshots and the log that precede it (`docs/guides/purge.md`).
 
 mod refusals;
 mod requests;

@@ -1,7 +1,7 @@
 //! The protobuf messages of a snapshot's root and state files, from cluster version 4.
 //!
 //! To store more, add a field with an unused tag, whose default means what its absence meant. Never
-//! remove a field, change its type or make it `required`. `docs/file-formats.md` has the reasons.
+//! remove a field, change its type or make it `required`. `docs/reference/file-formats.md` has the reasons.
 
 use std::collections::BTreeMap;
 

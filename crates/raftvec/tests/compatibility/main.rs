@@ -1,4 +1,4 @@
-//! Opens the data directories that released versions wrote. See `docs/file-formats.md`.
+//! Opens the data directories that released versions wrote. See `docs/reference/file-formats.md`.
 //!
 //! Each archive has `data/`, from a node that was killed, and `expected.json`, which is what that
 //! node answered. An archive never changes: if this test fails, the product must read the old format.

@@ -1,4 +1,4 @@
-//! Restarts every node in turn, as `docs/operations.md` describes, while clients that never retry
+//! Restarts every node in turn, as `docs/guides/operations.md` describes, while clients that never retry
 //! a failed call write and read.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

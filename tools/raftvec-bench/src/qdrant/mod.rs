@@ -1,4 +1,4 @@
-//! Runs the scenarios on a local Qdrant cluster. `docs/benchmarks.md` lists its settings.
+//! Runs the scenarios on a local Qdrant cluster. `docs/reference/benchmarks.md` lists its settings.
 
 mod admin;
 mod cache;
