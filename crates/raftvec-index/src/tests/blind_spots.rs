@@ -20,6 +20,14 @@ fn create_fixture(dimension: usize, metric: Metric, is_upgraded: bool) -> Fixtur
     fixture
 }
 
+fn assert_recall_of_sets(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]) {
+    for k in [1, 10] {
+        for queries in query_sets {
+            fixture.assert_recall(queries, k, None);
+        }
+    }
+}
+
 /// Converts an index that has no cells. Then asserts the recall of each of `query_sets` at k = 1 and 10,
 /// also after a restart, and without the graph.
 fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]) {
@@ -63,7 +71,13 @@ fn assert_recall_across_restarts(fixture: &Fixture, query_sets: &[Vec<Vec<f32>>]
     assert_recall(&restarted, "cells");
 }
 
-fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize, is_upgraded: bool) {
+/// Returns a fixture, and a set of queries for each distant topic.
+fn build_distant_topics(
+    seed: u64,
+    first_count: usize,
+    shuffled_count: usize,
+    is_upgraded: bool,
+) -> (Fixture, Vec<Vec<Vec<f32>>>) {
     let (mut topics, mut fixture) = (
         DistantTopics::new(seed),
         create_fixture(128, Metric::Cosine, is_upgraded),
@@ -73,8 +87,22 @@ fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize, is
     fixture.append_vectors(topics.sample_shuffled_import(shuffled_count));
     fixture.finish_maintenance();
     let query_sets = (1..=DistantTopics::SIZES.len()).map(|topic| topics.sample_topic(topic, 30));
-    assert_recall_across_restarts(&fixture, &Vec::from_iter(query_sets));
+    (fixture, query_sets.collect())
+}
+
+fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize, is_upgraded: bool) {
+    let (fixture, query_sets) =
+        build_distant_topics(seed, first_count, shuffled_count, is_upgraded);
+    assert_recall_across_restarts(&fixture, &query_sets);
     assert!(fixture.index.get_statistics().graph_search_count > 100);
+}
+
+/// A known issue: one topic has a recall of 0.947 at k = 10. See journal/2340-review-of-changed-tests.md.
+#[test]
+#[should_panic(expected = "is less than 0.95")]
+fn small_distant_topics_of_a_shuffled_import_are_found_before_the_conversion() {
+    let (fixture, query_sets) = build_distant_topics(11, 0, 50_000, true);
+    assert_recall_of_sets(&fixture, &query_sets);
 }
 
 #[test]
@@ -91,30 +119,44 @@ fn small_distant_topics_of_an_import_between_two_calibrations_are_found() {
     }
 }
 
+/// Returns a fixture without cells, and a set of queries for each subtopic.
+fn build_dense_subtopics(seed: u64) -> (Fixture, Vec<Vec<Vec<f32>>>) {
+    const SUBTOPIC_SIZE: usize = 1100;
+    let (mut generator, mut fixture) = (
+        Generator::new(64, seed),
+        create_fixture(64, Metric::Dot, true),
+    );
+    let topics = generator.sample_gaussian(40);
+    fixture.append_vectors(generator.sample_around(&topics, 50_000, 0.7));
+    fixture.finish_maintenance();
+    let shrunk_topics = map_components(topics, |_, value| 0.9 * value);
+    let mut query_sets = Vec::new();
+    for center in generator.sample_around(&shrunk_topics, 8, 0.7) {
+        let (first_row, centers) = (fixture.rows.0.len() as u64, [center]);
+        fixture.append_vectors(generator.sample_around(&centers, SUBTOPIC_SIZE, 0.3));
+        fixture.finish_maintenance();
+        let best_rows = fixture.search_exact(&centers[0], 150, Some(&|row| row >= first_row));
+        fixture.remove_rows(best_rows.iter().map(|neighbor| neighbor.row));
+        query_sets.push(generator.sample_around(&centers, 25, 0.3));
+    }
+    fixture.finish_maintenance();
+    (fixture, query_sets)
+}
+
 #[test]
 fn dot_queries_of_a_dense_subtopic_find_older_rows_also_after_a_restart_and_an_upgrade() {
-    const SUBTOPIC_SIZE: usize = 1100;
     for seed in list_seeds(13) {
-        let (mut generator, mut fixture) = (
-            Generator::new(64, seed),
-            create_fixture(64, Metric::Dot, true),
-        );
-        let topics = generator.sample_gaussian(40);
-        fixture.append_vectors(generator.sample_around(&topics, 50_000, 0.7));
-        fixture.finish_maintenance();
-        let shrunk_topics = map_components(topics, |_, value| 0.9 * value);
-        let mut query_sets = Vec::new();
-        for center in generator.sample_around(&shrunk_topics, 8, 0.7) {
-            let (first_row, centers) = (fixture.rows.0.len() as u64, [center]);
-            fixture.append_vectors(generator.sample_around(&centers, SUBTOPIC_SIZE, 0.3));
-            fixture.finish_maintenance();
-            let best_rows = fixture.search_exact(&centers[0], 150, Some(&|row| row >= first_row));
-            fixture.remove_rows(best_rows.iter().map(|neighbor| neighbor.row));
-            query_sets.push(generator.sample_around(&centers, 25, 0.3));
-        }
-        fixture.finish_maintenance();
+        let (fixture, query_sets) = build_dense_subtopics(seed);
         assert_recall_across_restarts(&fixture, &query_sets);
     }
+}
+
+/// A known issue: the recall is 0.92 at k = 1. See journal/2340-review-of-changed-tests.md.
+#[test]
+#[should_panic(expected = "is less than 0.95")]
+fn dot_queries_of_a_dense_subtopic_find_older_rows_before_the_conversion() {
+    let (fixture, query_sets) = build_dense_subtopics(13);
+    assert_recall_of_sets(&fixture, &query_sets);
 }
 
 #[test]

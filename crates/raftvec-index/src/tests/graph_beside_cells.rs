@@ -152,26 +152,69 @@ fn dot_table_gets_a_graph_only_if_its_norms_are_equal() {
     }
 }
 
-#[test]
-fn rare_subjects_that_a_beam_does_not_enter_are_found_while_other_queries_keep_the_graph() {
+fn sample_subjects(
+    generator: &mut Generator,
+    subjects: &[Vec<f32>],
+    count: usize,
+) -> Vec<Vec<f32>> {
+    let mut vectors = generator.sample_clustered(count);
+    for (vector, subject) in vectors.iter_mut().zip(subjects.iter().cycle()) {
+        (vector.iter_mut().zip(subject)).for_each(|(value, offset)| *value += 0.31 * offset);
+    }
+    vectors
+}
+
+/// Returns a table with a graph and five rows of each subject, its generator, and the subjects.
+fn build_rare_subjects() -> (Fixture, Generator, Vec<Vec<f32>>) {
     let mut generator = Generator::with_cluster_count(128, 1, 100);
     let subjects = generator.sample_gaussian(10);
-    let sample_subjects = |generator: &mut Generator, count| {
-        let mut vectors = generator.sample_clustered(count);
-        for (vector, subject) in vectors.iter_mut().zip(subjects.iter().cycle()) {
-            (vector.iter_mut().zip(subject)).for_each(|(value, offset)| *value += 0.31 * offset);
-        }
-        vectors
-    };
     let mut fixture = Fixture::with_cells(128, Metric::Cosine);
     fixture.index.set_graph_threshold(ROW_COUNT / 2);
     for _ in 0..5 {
-        fixture.append_vectors(sample_subjects(&mut generator, subjects.len()));
+        fixture.append_vectors(sample_subjects(&mut generator, &subjects, subjects.len()));
         fixture.append_vectors(generator.sample_clustered(ROW_COUNT / 2));
     }
     fixture.finish_maintenance();
     // These teach the table what its cells cost.
     fixture.assert_recall(&generator.sample_clustered(20), 5, None);
-    fixture.assert_recall(&sample_subjects(&mut generator, 60), 5, None);
+    (fixture, generator, subjects)
+}
+
+/// A known issue: 23 of the 60 queries scan. See journal/2340-review-of-changed-tests.md.
+#[test]
+#[should_panic(expected = "count_searches() - old_count")]
+fn graph_search_finds_the_rows_of_rare_subjects_that_its_beam_does_not_enter() {
+    let (fixture, mut generator, subjects) = build_rare_subjects();
+    assert_graph_recall(&fixture, &sample_subjects(&mut generator, &subjects, 60), 5);
+}
+
+#[test]
+fn rare_subjects_that_a_beam_does_not_enter_are_found_while_other_queries_keep_the_graph() {
+    let (fixture, mut generator, subjects) = build_rare_subjects();
+    fixture.assert_recall(&sample_subjects(&mut generator, &subjects, 60), 5, None);
     assert_graph_recall(&fixture, &generator.sample_clustered(60), 5);
+}
+
+/// A known issue: the recall is 0.944. See journal/2340-review-of-changed-tests.md.
+#[test]
+#[should_panic(expected = "the subjects have recall=")]
+fn rare_subjects_are_found_as_5_percent_of_the_queries() {
+    let (fixture, mut generator, subjects) = build_rare_subjects();
+    // Skips the queries of the test above.
+    for _ in 0..2 {
+        generator.sample_clustered(60);
+    }
+    let restarted = fixture.reload();
+    restarted.index.set_graph_threshold(ROW_COUNT / 2);
+    restarted.finish_maintenance();
+    assert_graph_recall(&restarted, &generator.sample_clustered(500), 5);
+    let mut recall = 0.0;
+    let queries = sample_subjects(&mut generator, &subjects, 200);
+    for query in queries.chunks(1) {
+        for other_query in generator.sample_clustered(19) {
+            restarted.search(&other_query, 5, None);
+        }
+        recall += restarted.measure_recall(query, 5, None) / queries.len() as f64;
+    }
+    assert!(recall >= MIN_RECALL, "the subjects have recall={recall}");
 }

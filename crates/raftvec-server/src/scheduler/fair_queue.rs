@@ -454,6 +454,20 @@ mod tests {
     }
 
     #[test]
+    fn late_job_waits_for_one_job_of_a_tenant_without_saved_time() {
+        for (wait, expected_index) in [(MILLISECOND, 3), (2 * MILLISECOND, 1)] {
+            // No tenant of a new queue has saved time.
+            let (mut queue, start) = (FairQueue::new(MILLISECOND, 1), Instant::now());
+            for tenant in [1, 1, 1, 2] {
+                let flow = Flow::new(tenant, Work::CheapRead);
+                assert!(push_job(&mut queue, flow, start));
+            }
+            let index = find_second_tenant(&mut queue, start + wait);
+            assert_eq!(index, Some(expected_index));
+        }
+    }
+
+    #[test]
     fn resumed_jobs_go_first_only_within_the_share_of_their_tenant() {
         let (mut queue, start) = (FairQueue::new(MILLISECOND, 1), Instant::now());
         queue.charge_flow(Flow::new(3, Work::Scan), 100 * MILLISECOND, MILLISECOND);

@@ -156,12 +156,15 @@ mod tests {
     const STEP_S: f64 = 0.001;
     /// The CPU time of a byte, as measured with writes of 20 rows.
     const BYTE_COST_S: f64 = 75e-9;
+    /// That of a core three times as fast.
+    const FAST_BYTE_COST_S: f64 = 25e-9;
 
     /// One core, whose queries get the time that writes leave. Leaders learn of a limit 5 ms late.
     struct Node {
         budget: WriteBudget,
         now: Instant,
         query_delay_s: f64,
+        byte_cost_s: f64,
         /// The bytes that wait on each shard's leader.
         backlogs: [f64; 12],
     }
@@ -173,6 +176,7 @@ mod tests {
                 budget: WriteBudget::new(1, now),
                 now,
                 query_delay_s: 0.0,
+                byte_cost_s: BYTE_COST_S,
                 backlogs: [0.0; 12],
             }
         }
@@ -189,10 +193,10 @@ mod tests {
                 }
                 let mut cpu_s = query_load * STEP_S;
                 for (index, backlog) in self.backlogs.iter_mut().enumerate() {
-                    *backlog += write_loads[index] * STEP_S / BYTE_COST_S;
+                    *backlog += write_loads[index] * STEP_S / self.byte_cost_s;
                     let byte_count = backlog.min(limit * STEP_S);
                     *backlog -= byte_count;
-                    cpu_s += byte_count * BYTE_COST_S;
+                    cpu_s += byte_count * self.byte_cost_s;
                     self.budget.record_cost(index as u64, byte_count as u64);
                 }
                 // The admission of queries bounds their delay.
@@ -216,6 +220,41 @@ mod tests {
         );
         assert_eq!(node.backlogs, [0.0; 12]);
         assert_eq!(node.budget.shard_bytes_per_s, f64::INFINITY);
+    }
+
+    #[test]
+    fn burst_of_writes_just_after_a_start_drains_within_8_s() {
+        for byte_cost_s in [FAST_BYTE_COST_S, BYTE_COST_S] {
+            let (mut node, usual_loads) = (Node::new(), [0.003; 12]);
+            node.byte_cost_s = byte_cost_s;
+            assert_eq!(node.run(0.8, usual_loads, 1), 0.0);
+            let burst_delay_ms = node.run(0.8, usual_loads.map(|load| 12.0 * load), 3);
+            assert!(node.backlogs[0] > 0.0);
+            let drain_delay_ms = node.run(0.8, usual_loads, 8);
+            assert!(
+                burst_delay_ms.max(drain_delay_ms) < 20.0,
+                "burst_delay_ms={burst_delay_ms}, drain_delay_ms={drain_delay_ms}"
+            );
+            assert_eq!(node.backlogs, [0.0; 12]);
+            assert_eq!(node.budget.shard_bytes_per_s, f64::INFINITY);
+        }
+    }
+
+    /// A known issue: the floor stays at 1 MB/s, under the other shards' 2 MB/s. See journal/2340-review-of-changed-tests.md.
+    #[test]
+    #[should_panic(expected = "shards without a bulk load have backlogs")]
+    fn query_overload_from_the_start_slows_only_the_shard_with_a_bulk_load() {
+        let (mut node, mut loads) = (Node::new(), [0.003; 12]);
+        node.byte_cost_s = FAST_BYTE_COST_S;
+        (loads[0], loads[1]) = (1.0, 0.02);
+        node.run(3.0, loads, 5);
+        let backlogs = &node.backlogs[1..];
+        assert_eq!(
+            backlogs, [0.0; 11],
+            "shards without a bulk load have backlogs"
+        );
+        let bulk_load = node.budget.shard_bytes_per_s * node.byte_cost_s;
+        assert!((0.049..0.051).contains(&bulk_load), "{bulk_load}");
     }
 
     #[test]

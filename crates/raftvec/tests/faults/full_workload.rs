@@ -1,4 +1,4 @@
-//! A short, fixed run of `raftvec-bench faults`.
+//! Short, fixed runs of `raftvec-bench faults`.
 
 use std::time::Duration;
 
@@ -7,8 +7,7 @@ use raftvec_faults::{Fault, FaultKind, WorkloadOptions, run_plan};
 
 use crate::fixture::Fixture;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn backups_declarations_and_a_memory_limit_break_no_promise_under_faults() {
+async fn check_workload_under_faults(has_replacements: bool) {
     let fixture = Fixture::create(4).await;
     let [low_memory, kill, isolation] = [
         Fault::new(FaultKind::LowMemoryAll, 0),
@@ -27,7 +26,10 @@ async fn backups_declarations_and_a_memory_limit_break_no_promise_under_faults()
         ],
         [wait, wait, Heal(low_memory), AwaitRecovery, wait],
     ];
-    let options = WorkloadOptions::new_full(3);
+    let options = WorkloadOptions {
+        has_replacements,
+        ..WorkloadOptions::new_full(3)
+    };
     let report = run_plan(&fixture.config, options, plan.as_flattened())
         .await
         .unwrap();
@@ -39,4 +41,14 @@ async fn backups_declarations_and_a_memory_limit_break_no_promise_under_faults()
     ] {
         assert!(report.verdict.statistics.counts[name] > 0, "{report}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_declarations_and_a_memory_limit_break_no_promise_under_faults() {
+    check_workload_under_faults(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacements_beside_backups_and_a_memory_limit_break_no_promise_under_faults() {
+    check_workload_under_faults(true).await;
 }
