@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub uses_cells: AtomicBool,
     pub graph_sizes: GraphSizes,
     pub audit_budget: Arc<AuditBudget>,
+    /// A query avoids a scan that is expected to take this long: maintenance runs its audit.
+    pub long_scan_time: Duration,
     /// The bits of the f32 that multiplies the calibrated margins.
     pub effort_factor: AtomicU32,
     pub file_sizes: FileSizes,
@@ -64,6 +66,7 @@ impl Context {
             uses_cells: AtomicBool::new(false),
             graph_sizes: GraphSizes::default(),
             audit_budget: AuditBudget::get_shared(),
+            long_scan_time: Duration::from_millis(1),
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),

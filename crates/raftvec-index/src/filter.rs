@@ -45,6 +45,11 @@ pub trait SlotFilter {
 
     /// Lists the others in ascending order.
     fn list_unindexed_slots(&self) -> Vec<u32>;
+
+    /// Returns whether every live row of [`Self::select_indexed_slots`] matches.
+    fn is_exact(&self) -> bool {
+        false
+    }
 }
 
 /// Consecutive slots of one table.

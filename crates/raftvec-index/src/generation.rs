@@ -18,7 +18,7 @@ use crate::maintenance::{MaintainedTenant, Progress, Purge};
 use crate::metric::Neighbor;
 use crate::parse::LoadError;
 use crate::row_source::{RowSource, SearchError};
-use crate::search::{SearchRequest, rerank_rows};
+use crate::search::{SearchRequest, rerank_rows, run_deferred_audit};
 use crate::table::Table;
 use crate::table_state::RecordCoverage;
 use crate::tenant::{Tables, Tenant};
@@ -284,6 +284,14 @@ impl GenerationIndex {
     pub fn set_effort_factor(&self, factor: f32) {
         let effort_factor = &self.context.effort_factor;
         effort_factor.store(factor.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Does the part of [`Self::run_maintenance`] that audits the earlier searches of `tenant`. Only
+    /// measurements call it.
+    pub fn run_deferred_audits(&self, tenant: u32, rows: &impl RowSource) {
+        if let Some(tenant) = self.get_tenant(tenant) {
+            while run_deferred_audit(&tenant.get_tables().current, rows) {}
+        }
     }
 
     /// Like [`set_default_graph_threshold`](crate::set_default_graph_threshold), for this index. Only

@@ -111,6 +111,15 @@ impl CostModel {
         })
     }
 
+    /// Returns about the least cost of a scan of all cells of `slot_count` slots.
+    pub fn estimate_cell_scan_cost(self, slot_count: u32) -> usize {
+        self.convert_cell_cost(SearchCost {
+            sketch_count: slot_count as usize,
+            cell_count: slot_count as usize / ROWS_PER_CENTROID,
+            ..SearchCost::default()
+        })
+    }
+
     pub fn convert_to_duration(self, cost: usize) -> Duration {
         Duration::from_nanos(self.unit_nanoseconds.saturating_mul(cost as u64))
     }

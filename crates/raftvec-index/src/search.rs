@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::audit::compute_miss_share;
+use crate::audit::{DeferredAudit, SearchPlan, compute_miss_share};
 use crate::cells::{CellIndex, CellQuery, CellResults, GraphResults};
 use crate::collector::Collector;
 use crate::config::ResultCount;
@@ -29,7 +29,7 @@ pub(crate) struct SearchRequest<'a, R> {
 
 pub(crate) struct TableResults {
     pub neighbors: Vec<Neighbor>,
-    /// Whether a measurement, a graph or packed sketches have become due.
+    /// Whether a measurement, an audit, a graph or packed sketches have become due.
     pub needs_maintenance: bool,
 }
 
@@ -56,6 +56,38 @@ impl<R: RowSource> SearchRequest<'_, R> {
     }
 }
 
+/// Runs the oldest of the deferred audits of `table`. Returns false if there is none.
+pub(crate) fn run_deferred_audit(table: &Arc<Table>, rows: &impl RowSource) -> bool {
+    let (Some(audit), Some(cells)) = (table.deferred_audits.pop_audit(), table.cells.get()) else {
+        return false;
+    };
+    let _charge = table.context.audit_budget.resume_audit(&audit.prepaid);
+    let request = &SearchRequest {
+        query: &audit.query,
+        count: audit.count,
+        rows,
+        filter: Some(&audit.matches),
+    };
+    let search = TableSearch {
+        request,
+        state: &table.state.pin_search_state(),
+        filter: &TableFilter::new(table, rows, request.filter, false),
+        table,
+    };
+    // The row store reports an unreadable vector itself.
+    if let Ok((mut expected, _)) = search.scan_rows(cells, audit.query_class, audit.scans_records) {
+        // A result that has been deleted since must not make up for a miss.
+        let deleted = audit.found.iter().filter(|hit| !rows.is_live(hit.row));
+        for &hit in deleted {
+            let metric = table.context.config.metric;
+            let rank = expected.partition_point(|other| metric.is_nearer(other.score, hit.score));
+            expected.insert(rank, hit);
+        }
+        search.record_audit(audit.plan, &audit.found, &expected);
+    }
+    true
+}
+
 struct TableSearch<'a, R> {
     request: &'a SearchRequest<'a, R>,
     table: &'a Table,
@@ -78,7 +110,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         let rows_per_match = self.filter.estimate_rows_per_match();
         let class = QueryClass::new(effective_k, rows_per_match);
         let expected_cost = economy.estimate_cell_cost(class, slot_count);
-        let beside_cells = expected_cost.filter(|_| self.state.has_graph);
+        // The first queries of a large table would otherwise all scan, only to measure that.
+        let assumed_cost = Some(model.estimate_cell_scan_cost(slot_count))
+            .filter(|&cost| model.convert_to_duration(cost) >= context.long_scan_time);
+        let beside_cells = (expected_cost.or(assumed_cost)).filter(|_| self.state.has_graph);
         let (neighbors, cost, cell_cost) = match beside_cells {
             Some(cell_cost) => {
                 let (neighbors, cost) = self.search_beside_cells(cells, class, cell_cost)?;
@@ -92,7 +127,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         };
         let needs_maintenance = if self.state.has_graph {
             economy.add_saving(cell_cost as i64 - cost as i64);
-            self.record_query(cost)
+            self.record_query(cost) || table.deferred_audits.get_length() > 0
         } else {
             let rank = effective_k.saturating_mul(rows_per_match.unwrap_or(1));
             let supplement_cost = model.estimate_supplement_cost(slot_count);
@@ -136,13 +171,8 @@ impl<R: RowSource> TableSearch<'_, R> {
             let collector = unlinked.and_then(|slots| search.collect_from_graph(&slots));
             (collector, search.plan, record_cost)
         });
-        let scan_rows = || {
-            if record_cost >= preferred_cost {
-                return self.search_cells_of_class(cells, class);
-            }
-            let (collector, cost) = self.run_record_search(|search| search.scan_records());
-            Ok((self.rerank_candidates(&collector)?, cost))
-        };
+        let scans_records = record_cost < preferred_cost;
+        let scan_rows = || self.scan_rows(cells, class, scans_records);
         let Some((collector, plan)) = from_graph.zip(plan) else {
             self.count_search(false);
             if let Some(plan) = plan {
@@ -158,17 +188,57 @@ impl<R: RowSource> TableSearch<'_, R> {
         let graph_cost = graph_cost + model.convert_cell_cost(cost);
         let [search_time, scan_time] =
             [graph_cost, record_cost.min(cell_cost)].map(|cost| model.convert_to_duration(cost));
-        let is_late = (context.are_queries_late)();
+        let is_slow = scan_time >= context.long_scan_time;
+        // If maintenance falls behind, the queries run the routine audits.
+        let is_behind = is_slow && table.deferred_audits.is_full();
+        let is_late = is_behind || (context.are_queries_late)();
         let charge = plan.try_start_audit(&context.audit_budget, is_late, search_time, scan_time);
         if plan.is_trusted && charge.is_none() {
             return Ok((found, graph_cost));
         }
+        let may_defer = is_slow && !is_behind && context.audit_budget.is_process_busy();
+        if let Some(matches) = (may_defer && plan.is_trusted)
+            .then(|| self.filter.capture_matches())
+            .flatten()
+            && let Some(charge) = charge
+        {
+            table.deferred_audits.push_audit(DeferredAudit {
+                query: self.request.query.to_vec(),
+                count: self.request.count,
+                matches,
+                found: found.clone(),
+                plan,
+                query_class: class,
+                scans_records,
+                prepaid: charge.defer_audit(scan_time),
+            });
+            return Ok((found, graph_cost));
+        }
         let (expected, scan_cost) = scan_rows()?;
-        let promised = &expected[..expected.len().min(self.request.count.effective_k)];
-        let miss_share = compute_miss_share(context.config.metric, &found, promised);
-        table.audit.record_audit(plan, miss_share);
+        self.record_audit(plan, &found, &expected);
         let cost = graph_cost + usize::from(!plan.is_trusted) * scan_cost;
         Ok((expected, cost))
+    }
+
+    /// Scans the records of the filter's candidates, or else the cells. Returns the results and their cost.
+    fn scan_rows(
+        &self,
+        cells: &CellIndex,
+        class: QueryClass,
+        scans_records: bool,
+    ) -> Result<(Vec<Neighbor>, usize), SearchError> {
+        if !scans_records {
+            return self.search_cells_of_class(cells, class);
+        }
+        let (collector, cost) = self.run_record_search(|search| search.scan_records());
+        Ok((self.rerank_candidates(&collector)?, cost))
+    }
+
+    /// `found` are the results of the graph search of `plan`, and `expected` those of a scan.
+    fn record_audit(&self, plan: SearchPlan, found: &[Neighbor], expected: &[Neighbor]) {
+        let promised = &expected[..expected.len().min(self.request.count.effective_k)];
+        let miss_share = compute_miss_share(self.table.context.config.metric, found, promised);
+        self.table.audit.record_audit(plan, miss_share);
     }
 
     /// Returns the results and their cost, which it records for `class`.

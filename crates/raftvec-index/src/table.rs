@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use raftvec_priority::{PageFaultPermit, yield_if_due};
 use rand::prelude::*;
 
-use crate::audit::Audit;
+use crate::audit::{Audit, AuditQueue};
 use crate::bulk::{BulkLinker, LinkedTable};
 use crate::cells::{CellIndex, Placement};
 use crate::context::Context;
@@ -84,6 +84,7 @@ pub(crate) struct Table {
     pub reuse_log: RwLock<ReuseLog>,
     pub workload: Workload,
     pub audit: Audit,
+    pub deferred_audits: AuditQueue,
     pub graph_economy: GraphEconomy,
 }
 
@@ -104,6 +105,7 @@ impl Table {
             reuse_log: RwLock::default(),
             workload: Workload::default(),
             audit: Audit::default(),
+            deferred_audits: AuditQueue::default(),
             graph_economy: GraphEconomy::default(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::audit::MatchingSlots;
 use crate::block_bitmap::{BlockBitmap, SLOTS_PER_BLOCK};
 use crate::filter::{RowFilter, SlotBlock, SlotFilter};
 use crate::row_source::RowSource;
@@ -15,6 +16,8 @@ const MAX_CANDIDATE_SHARE: f32 = 0.8;
 const MIN_LIST_LENGTH: usize = 1536;
 /// A bitmap is listed in parts of this many slots, so that a list stays in the cache.
 const PART_SLOT_COUNT: usize = 8192;
+/// Testing more rows that the payload indexes lack takes about as long as a scan.
+const MAX_CAPTURED_UNINDEXED_COUNT: usize = 8192;
 
 /// An estimate for a scan of the slots that payload indexes do not reject.
 #[derive(Clone, Copy)]
@@ -95,18 +98,46 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
     /// Returns a bit for each slot that payload indexes do not reject, unless they reject few.
     pub fn select_candidate_slots(&self) -> Option<Vec<u64>> {
         let filter = self.candidate_scan.and(self.slot_filter.as_deref())?;
+        Some(self.select_slots(Some(filter), &filter.list_unindexed_slots()))
+    }
+
+    /// Returns the searchable slots that match now, unless that requires testing many rows.
+    pub fn capture_matches(&self) -> Option<MatchingSlots> {
+        let (filter, mut unindexed_slots) = (self.slot_filter.as_deref(), Vec::new());
+        if self.filter.is_some() {
+            let filter = filter.filter(|filter| filter.is_exact() && !self.is_migrating)?;
+            unindexed_slots = filter.list_unindexed_slots();
+            if unindexed_slots.len() > MAX_CAPTURED_UNINDEXED_COUNT {
+                return None;
+            }
+            unindexed_slots.retain(|&slot| self.accepts_slot(slot));
+        }
+        let mut words = self.select_slots(filter, &unindexed_slots);
+        (self.table.slots.searchable).intersect_words(0, &mut words);
+        let count =
+            (self.candidate_scan).map_or(self.slot_count as usize, |scan| scan.candidate_count);
+        // A filter may match nothing after a cancellation.
+        (!self.rows.is_cancelled()).then(|| MatchingSlots::new(words, count))
+    }
+
+    /// Returns a bit for each of `added_slots`, and for each indexed slot that `filter` does not reject.
+    fn select_slots(&self, filter: Option<&dyn SlotFilter>, added_slots: &[u32]) -> Vec<u64> {
         let mut words = Vec::with_capacity(self.slot_count.div_ceil(u64::BITS) as usize);
         let mut bitmap = BlockBitmap::EMPTY;
         for first_slot in (0..self.slot_count).step_by(SLOTS_PER_BLOCK as usize) {
             let length = (self.slot_count - first_slot).min(SLOTS_PER_BLOCK) as usize;
-            filter.select_indexed_slots((first_slot / SLOTS_PER_BLOCK) as usize, &mut bitmap);
+            match filter {
+                Some(filter) => filter
+                    .select_indexed_slots((first_slot / SLOTS_PER_BLOCK) as usize, &mut bitmap),
+                None => bitmap.0.fill(u64::MAX),
+            }
             bitmap.truncate(length);
             words.extend_from_slice(&bitmap.0[..length.div_ceil(u64::BITS as usize)]);
         }
-        for slot in filter.list_unindexed_slots() {
+        for slot in added_slots {
             words[(slot / u64::BITS) as usize] |= 1 << (slot % u64::BITS);
         }
-        Some(words)
+        words
     }
 
     /// Removes those of `slots` that the payload indexes alone reject.
@@ -137,6 +168,7 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
             for (part, base) in parts.zip((first_slot..).step_by(PART_SLOT_COUNT)) {
                 kernel.append_set_bits(part, base, &mut slots);
                 if slots.len() >= MIN_LIST_LENGTH {
+                    raftvec_priority::yield_if_due();
                     if self.rows.is_cancelled() {
                         return;
                     }

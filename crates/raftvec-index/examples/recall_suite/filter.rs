@@ -77,6 +77,10 @@ impl SlotFilter for &Matches {
         *bitmap = self.bitmaps[block_index];
     }
 
+    fn is_exact(&self) -> bool {
+        true
+    }
+
     fn list_unindexed_slots(&self) -> Vec<u32> {
         Vec::new()
     }

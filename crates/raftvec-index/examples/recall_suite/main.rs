@@ -209,8 +209,8 @@ impl Run<'_> {
             };
             factors.iter().map(move |&factor| (index_kind, factor))
         }));
-        // For each variant, the CPU time of each query with its share of the mix.
-        let mut mixes = vec![Vec::new(); variants.len()];
+        // For each variant, the CPU time of each query with its share of the mix, and the mean of the deferred audits.
+        let mut mixes = vec![(Vec::new(), 0.0); variants.len()];
         for requests in requests.chunk_by(|(left, _), (right, _)| left.selection == right.selection)
         {
             let create_filter =
@@ -218,7 +218,7 @@ impl Run<'_> {
             let filters = Vec::from_iter(variants.iter().map(create_filter));
             let expected = find_exact_neighbors(replica, &filters[0], &queries);
             for &(request, share) in requests {
-                for ((&(index_kind, effort_factor), filter), mix) in
+                for ((&(index_kind, effort_factor), filter), (mix, audit_time)) in
                     variants.iter().zip(&filters).zip(&mut mixes)
                 {
                     replica.indexes[&index_kind].set_effort_factor(effort_factor);
@@ -240,15 +240,16 @@ impl Run<'_> {
                         self.name
                     );
                     self.recalls.push(result.recall);
+                    *audit_time += share * result.audit_microseconds;
                     let query_share = share / queries.len() as f64;
                     mix.extend(result.microseconds.iter().map(|&time| (time, query_share)));
                 }
             }
         }
         let mixes = variants.iter().zip(&mut mixes);
-        for ((index_kind, _), mix) in mixes.filter(|_| arguments.deployment_mix) {
+        for ((index_kind, _), (mix, audit_time)) in mixes.filter(|_| arguments.deployment_mix) {
             println!(
-                "# {} {index_kind:?} {phase:?} {kind:?} mix: {}",
+                "# {} {index_kind:?} {phase:?} {kind:?} mix: {} deferred_audit_us={audit_time:.0}",
                 self.name,
                 describe_mix(mix)
             );

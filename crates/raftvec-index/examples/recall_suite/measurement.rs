@@ -87,6 +87,8 @@ pub struct Measurement {
     standard_error: f64,
     /// The CPU time of each query, in ascending order.
     pub microseconds: Vec<f64>,
+    /// The mean CPU time of the audits that followed them.
+    pub audit_microseconds: f64,
     /// The share of the queries that did not use a graph.
     scan_share: f64,
     /// The mean number of original vectors that a query read.
@@ -118,6 +120,8 @@ impl Measurement {
             let start = get_thread_cpu_time();
             let actual = index.search(TENANT, query, count, &replica.rows, row_filter)?;
             let microseconds = (get_thread_cpu_time() - start).as_secs_f64() * 1e6;
+            index.run_deferred_audits(TENANT, &replica.rows);
+            let total_microseconds = (get_thread_cpu_time() - start).as_secs_f64() * 1e6;
             let is_valid =
                 |hit: &Neighbor| replica.rows.is_live(hit.row) && filter.matches_row(hit.row);
             ensure!(
@@ -138,7 +142,7 @@ impl Measurement {
             let missed_weight: f64 = missed.map(|(_, weight)| weight).sum();
             Ok((
                 1.0 - missed_weight / weights.iter().sum::<f64>(),
-                microseconds,
+                (microseconds, total_microseconds - microseconds),
             ))
         };
         // Brute force has evicted what all queries share.
@@ -151,7 +155,8 @@ impl Measurement {
         replica.rows.read_count.store(0, Ordering::Relaxed);
         let pairs = queries.par_iter().zip(expected);
         let results: Vec<_> = pool.install(|| pairs.map(run_query).collect::<Result<_>>())?;
-        let (recalls, mut microseconds): (Vec<f64>, Vec<f64>) = results.into_iter().unzip();
+        let (recalls, (mut microseconds, audit_times)): (Vec<f64>, (Vec<f64>, Vec<f64>)) =
+            results.into_iter().unzip();
         microseconds.sort_unstable_by(f64::total_cmp);
         let (recall, query_count) = (compute_mean(recalls.iter().copied()), queries.len() as f64);
         let variance = compute_mean(recalls.iter().map(|value| (value - recall).powi(2)));
@@ -160,13 +165,14 @@ impl Measurement {
             recall,
             standard_error: (variance / query_count).sqrt(),
             microseconds,
+            audit_microseconds: compute_mean(audit_times.into_iter()),
             scan_share: scan_count / query_count,
             rerank_count: replica.rows.read_count.load(Ordering::Relaxed) as f64 / query_count,
         })
     }
 
     pub fn get_mean_microseconds(&self) -> f64 {
-        compute_mean(self.microseconds.iter().copied())
+        compute_mean(self.microseconds.iter().copied()) + self.audit_microseconds
     }
 }
 

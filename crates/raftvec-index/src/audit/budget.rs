@@ -9,6 +9,10 @@ use parking_lot::Mutex;
 const TIME_SHARES: [f32; 2] = [1.0 / 16.0, 1.0 / 3.0];
 /// The unused time that is kept for each urgency. It bounds how long a burst of audits delays other queries.
 const MAX_BALANCE_SECONDS: f32 = 0.01;
+/// With a longer mean interval between graph searches, the budget covers nearly all of them, and a scan delays few others.
+const MAX_BUSY_INTERVAL_SECONDS: f32 = 0.05;
+/// That mean follows about this many searches.
+const INTERVAL_SAMPLE_COUNT: f32 = 8.0;
 
 #[derive(Clone, Copy)]
 pub(super) enum Urgency {
@@ -31,6 +35,23 @@ pub(crate) struct AuditCharge<'a> {
     paid_time: Duration,
 }
 
+/// The estimated time of an audit that another thread will run.
+pub(crate) struct PrepaidAudit {
+    bucket_index: usize,
+    scan_time: Duration,
+}
+
+impl AuditCharge<'_> {
+    /// Charges the time since the audit's start, and returns the estimate for [`AuditBudget::resume_audit`].
+    pub fn defer_audit(mut self, scan_time: Duration) -> PrepaidAudit {
+        self.paid_time -= scan_time;
+        PrepaidAudit {
+            bucket_index: self.bucket_index,
+            scan_time,
+        }
+    }
+}
+
 impl Drop for AuditCharge<'_> {
     fn drop(&mut self) {
         let excess = (self.budget.get_thread_time)().saturating_sub(self.paid_time);
@@ -41,6 +62,7 @@ impl Drop for AuditCharge<'_> {
 struct Balances {
     /// By `Urgency`. An audit may start while its balance is not negative.
     seconds: [f32; 2],
+    mean_interval_seconds: f32,
     /// Returns the time since its last call.
     measure_interval: Box<dyn FnMut() -> Duration + Send>,
 }
@@ -52,6 +74,7 @@ impl AuditBudget {
     ) -> Arc<Self> {
         let balances = Mutex::new(Balances {
             seconds: [MAX_BALANCE_SECONDS; 2],
+            mean_interval_seconds: 0.0,
             measure_interval: Box::new(measure_interval),
         });
         Arc::new(Self {
@@ -73,6 +96,19 @@ impl AuditBudget {
         SHARED.clone()
     }
 
+    /// Returns whether graph searches are so frequent that a long scan would delay others.
+    pub fn is_process_busy(&self) -> bool {
+        self.balances.lock().mean_interval_seconds < MAX_BUSY_INTERVAL_SECONDS
+    }
+
+    pub fn resume_audit(&self, prepaid: &PrepaidAudit) -> AuditCharge<'_> {
+        AuditCharge {
+            budget: self,
+            bucket_index: prepaid.bucket_index,
+            paid_time: (self.get_thread_time)() + prepaid.scan_time,
+        }
+    }
+
     /// Refills the buckets for a graph search of `search_time`. Returns a charge if it may be audited by a
     /// scan of about `scan_time`.
     pub(super) fn try_charge_audit(
@@ -83,16 +119,18 @@ impl AuditBudget {
     ) -> Option<AuditCharge<'_>> {
         let mut balances = self.balances.try_lock()?;
         let income = (balances.measure_interval)().max(search_time).as_secs_f32();
+        let interval = income.min(2.0 * MAX_BUSY_INTERVAL_SECONDS);
+        balances.mean_interval_seconds +=
+            (interval - balances.mean_interval_seconds) / INTERVAL_SAMPLE_COUNT;
         for (balance, share) in balances.seconds.iter_mut().zip(TIME_SHARES) {
             *balance = MAX_BALANCE_SECONDS.min(*balance + share * income);
         }
         let usable = &mut balances.seconds[..=urgency as usize];
         let bucket_index = usable.iter().rposition(|&balance| balance >= 0.0)?;
         usable[bucket_index] -= scan_time.as_secs_f32();
-        Some(AuditCharge {
-            budget: self,
+        Some(self.resume_audit(&PrepaidAudit {
             bucket_index,
-            paid_time: (self.get_thread_time)() + scan_time,
-        })
+            scan_time,
+        }))
     }
 }

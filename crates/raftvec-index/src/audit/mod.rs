@@ -1,16 +1,18 @@
 //! Compares a sample of a table's graph searches with scans, so that the graph answers only the classes of
 //! real queries for which it is verified to reach the promised recall (journal 1900).
 //!
-//! An audited query gets the scan's results.
+//! An audited query gets the scan's results, unless its audit is [deferred](deferred).
 
 mod budget;
+mod deferred;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
 pub(crate) use budget::AuditBudget;
-use budget::{AuditCharge, Urgency};
+use budget::{AuditCharge, PrepaidAudit, Urgency};
+pub(crate) use deferred::{AuditQueue, DeferredAudit, MatchingSlots};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

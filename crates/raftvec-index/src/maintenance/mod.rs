@@ -45,6 +45,7 @@ use reachability::ReachabilityCheck;
 use sweep::Sweep;
 
 use crate::row_source::RowSource;
+use crate::search::run_deferred_audit;
 use crate::table::Table;
 use crate::tenant::Tenant;
 
@@ -163,6 +164,9 @@ impl MaintainedTenant {
             }
         }
         let table = tenant.get_tables().current;
+        if run_deferred_audit(&table, rows) {
+            progress = progress.max(Progress::Advanced);
+        }
         let cell_progress = maintain_cells(&table, rows);
         progress = progress.max(cell_progress);
         // The cells answer for the rows that the graph lacks, so they come first.

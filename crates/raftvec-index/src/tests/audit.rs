@@ -6,8 +6,10 @@ use rand::prelude::*;
 
 use super::data::{Generator, list_seeds, map_components};
 use super::fixture::*;
+use super::indexed_filters::IndexedFilter;
 use crate::maintenance::link_batch;
-use crate::{Metric, normalize_vector};
+use crate::table_filter::TableFilter;
+use crate::{Metric, RowFilter, SlotFilter, normalize_vector};
 
 const DIMENSION: usize = 128;
 const LANGUAGE_COUNT: usize = 4;
@@ -171,4 +173,83 @@ fn rows_that_await_a_screening_are_found_and_only_the_newest_are_scanned() {
         }
         assert!(fixture.index.get_statistics().graph_search_count > 200);
     }
+}
+
+fn build_with_deferred_audits(seed: u64, query_interval: Duration) -> (Passages, Fixture) {
+    QUERY_INTERVAL.set(query_interval);
+    LONG_SCAN_TIME.set(Duration::ZERO);
+    Passages::build_with_graph(seed)
+}
+
+/// After each query whose audit is deferred, calls `before_audit` and runs maintenance. Returns the share of scans.
+fn search_with_audits(
+    fixture: &mut Fixture,
+    queries: Vec<Vec<f32>>,
+    filter: Option<RowFilter>,
+    mut before_audit: impl FnMut(&mut Fixture, &[f32]),
+) -> f64 {
+    let (table, old_count) = (fixture.get_current_table(), fixture.index.get_scan_count());
+    let mut audit_count = 0;
+    fixture.finish_maintenance();
+    for query in &queries {
+        fixture.search(query, 1, filter);
+        if table.deferred_audits.get_length() > 0 {
+            before_audit(fixture, query);
+            assert!(fixture.run_maintenance());
+            assert_eq!(table.deferred_audits.get_length(), 0);
+            audit_count += 1;
+        }
+    }
+    assert!(audit_count > 0);
+    (fixture.index.get_scan_count() - old_count) as f64 / queries.len() as f64
+}
+
+#[test]
+fn deferred_audits_distrust_only_the_failing_queries_with_and_without_a_filter() {
+    let (mut passages, mut fixture) = build_with_deferred_audits(6, Duration::from_millis(5));
+    let filter = IndexedFilter(|row: u64| !(row / 4).is_multiple_of(4));
+    for filter in [None, Some(&filter as RowFilter)] {
+        let queries = passages.sample_queries(500, 1);
+        let scan_share = search_with_audits(&mut fixture, queries, filter, |_, _| {});
+        assert!(scan_share > 0.5, "{scan_share}");
+        fixture.assert_recall(&passages.sample_queries(300, 1), 1, filter);
+    }
+}
+
+#[test]
+fn deferred_audit_ignores_later_rows_and_those_that_the_filter_rejects() {
+    let (mut passages, mut fixture) = build_with_deferred_audits(7, Duration::from_millis(5));
+    // New classes of truncated beams scan in any case.
+    let queries = passages.sample_queries(1000, 0);
+    let initial_share = search_with_audits(&mut fixture, queries, None, |_, _| {});
+    let queries = passages.sample_queries(300, 0);
+    let append_query = |fixture: &mut Fixture, query: &[f32]| {
+        fixture.append_vectors(vec![query.to_vec()]);
+    };
+    let scan_share = search_with_audits(&mut fixture, queries, None, append_query);
+    assert!(scan_share < 0.1, "{scan_share}, after {initial_share}");
+    let filter = IndexedFilter(|row: u64| !row.is_multiple_of(3));
+    let table = fixture.get_current_table();
+    let matches = TableFilter::new(&table, &fixture.rows, Some(&filter), false).capture_matches();
+    let matches = &matches.unwrap();
+    for slot in 0..table.state.get_counters().slot_count + 100 {
+        let is_match = slot < fixture.rows.0.len() as u32 && filter.0(table.slots.get_row(slot));
+        assert_eq!(matches.test_slot(slot), Some(is_match), "slot={slot}");
+    }
+}
+
+#[test]
+fn queries_run_their_audits_without_maintenance_or_payload_indexes_and_in_an_idle_process() {
+    let (mut passages, fixture) = build_with_deferred_audits(8, Duration::from_millis(5));
+    let table = fixture.get_current_table();
+    fixture.assert_recall(&passages.sample_queries(50, 0), 1, Some(&|_| true));
+    assert_eq!(table.deferred_audits.get_length(), 0);
+    fixture.assert_recall(&passages.sample_queries(500, 1), 1, None);
+    assert!(table.deferred_audits.is_full() && table.deferred_audits.get_length() < 10);
+
+    let (mut passages, fixture) = build_with_deferred_audits(8, Duration::from_secs(1));
+    fixture.assert_recall(&passages.sample_queries(50, 0), 1, None);
+    fixture.finish_maintenance();
+    fixture.assert_recall(&passages.sample_queries(50, 1), 1, None);
+    assert_eq!(fixture.get_current_table().deferred_audits.get_length(), 0);
 }

@@ -30,6 +30,8 @@ thread_local! {
     pub static CALIBRATION_START_AGE: Cell<f32> = const { Cell::new(MAX_AGE) };
     /// Likewise. By default, audits get no idle time.
     pub static QUERY_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// Likewise. By default, no audit is deferred.
+    pub static LONG_SCAN_TIME: Cell<Duration> = const { Cell::new(Duration::MAX) };
     /// For the maintenance that this thread runs.
     pub static ARE_QUERIES_LATE: Cell<bool> = const { Cell::new(false) };
 }
@@ -110,6 +112,7 @@ pub fn create_context(config: IndexConfig) -> Context {
         cost_model,
         file_sizes,
         audit_budget: AuditBudget::new(move || query_interval, Duration::default),
+        long_scan_time: LONG_SCAN_TIME.get(),
         bulk_idle_timeout: Duration::MAX,
         calibration_start_age: CALIBRATION_START_AGE.get(),
         are_queries_late: || ARE_QUERIES_LATE.get(),

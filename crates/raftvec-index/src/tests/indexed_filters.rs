@@ -7,7 +7,7 @@ use crate::*;
 const ROW_COUNT: usize = 12_000;
 
 /// A predicate on row numbers. Its index covers all but one slot in 500.
-struct IndexedFilter<F>(F);
+pub struct IndexedFilter<F>(pub F);
 
 struct SlotMatches(Vec<Option<bool>>);
 
@@ -48,6 +48,10 @@ impl SlotFilter for SlotMatches {
             &Vec::from_iter(self.iter_offsets(Some(true))),
             |word, bit| word | bit,
         );
+    }
+
+    fn is_exact(&self) -> bool {
+        true
     }
 
     fn list_unindexed_slots(&self) -> Vec<u32> {

@@ -152,6 +152,10 @@ impl SlotFilter for TableFilter<'_> {
         self.1.select_indexed_rows(&self.0[block_index], bitmap);
     }
 
+    fn is_exact(&self) -> bool {
+        self.0.iter().all(BlockFilter::is_exact)
+    }
+
     fn list_unindexed_slots(&self) -> Vec<u32> {
         let mut slots = Vec::new();
         for (block, first_slot) in self.0.iter().zip((0..).step_by(SLOTS_PER_BLOCK as usize)) {

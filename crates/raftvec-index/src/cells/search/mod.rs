@@ -132,7 +132,9 @@ impl<R: RowSource> Reranker<'_, R> {
     }
 }
 
+/// It is also a yield point, for the audits that background threads run.
 fn check_cancellation(rows: &impl RowSource) -> Result<(), SearchError> {
+    raftvec_priority::yield_if_due();
     match rows.is_cancelled() {
         true => Err(SearchError::Cancelled),
         false => Ok(()),

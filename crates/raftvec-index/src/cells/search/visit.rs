@@ -55,6 +55,7 @@ pub(super) fn list_visits<'a>(
 ) -> Vec<Visit<'a>> {
     let mut visits = Vec::with_capacity(cell_indexes.len());
     vectorize!(for indexes in cell_indexes.chunks(CELLS_PER_STEP) {
+        raftvec_priority::yield_if_due();
         for &index in indexes {
             prefetch_values(std::slice::from_ref(directory.get_cell(index)));
         }
