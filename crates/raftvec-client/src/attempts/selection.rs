@@ -29,6 +29,10 @@ impl Destination {
         self.class == RequestClass::Write
     }
 
+    fn allows_node(self, node_id: u64) -> bool {
+        self.node_id.is_none_or(|id| id == node_id)
+    }
+
     pub fn is_unrestricted_lookup(self) -> bool {
         self.node_id.is_none() && self.class.is_lookup()
     }
@@ -45,7 +49,7 @@ impl ShardState {
         let replicas = self.replicas.load();
         let candidates = replicas.iter().filter(|replica| {
             let node_id = replica.get_node_id();
-            destination.node_id.is_none_or(|id| id == node_id) && is_candidate(node_id)
+            destination.allows_node(node_id) && is_candidate(node_id)
         });
         let replica = if destination.is_write() {
             let leader_node_id = *self.leader_node_id.lock();
@@ -69,6 +73,9 @@ impl ShardState {
     }
 
     /// Adds the first attempt of a call to a batch, if its class and the shard's latency allow that.
+    ///
+    /// So does a lookup for one node. Sent at once, it would take that node's open batch along, and the
+    /// shorter latency would attract further reads to the node. See journal/2280-the-returned-node.md.
     pub fn join_batch(
         &self,
         destination: Destination,
@@ -76,7 +83,7 @@ impl ShardState {
         connector: &dyn NodeConnector,
         now: Instant,
     ) -> Option<Dispatch> {
-        if !destination.is_unrestricted_lookup() {
+        if !destination.class.is_lookup() {
             return None;
         }
         let mean_latency = self.hedge_policies[destination.class as usize]
@@ -103,6 +110,7 @@ impl ShardState {
             (best_replica, send_time)
         };
         let (replica, send_time) = (self.replicas.load().iter())
+            .filter(|replica| destination.allows_node(replica.get_node_id()))
             .filter(|replica| replica.get_health() == Health::Healthy && replica.admits(read))
             .filter(|replica| replica.estimate_latency(destination.class) <= max_latency)
             .find_map(join_open_batch)

@@ -115,6 +115,31 @@ async fn reads_wait_for_each_other_only_if_they_overlap_on_a_busy_and_distant_no
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_for_one_node_share_its_batches_and_join_no_other() {
+    const READ_COUNT: u128 = 3_000;
+    let cluster = create_cluster(4, 5);
+    let client = Client::with_connector(["seed"], cluster.clone());
+    client.refresh_topology().await.unwrap();
+    let mut reads = JoinSet::new();
+    for index in 0..READ_COUNT {
+        let options = RequestOptions {
+            node_id: Some(1 + index as u64 % 2),
+            ..RequestOptions::default()
+        };
+        let client = client.clone();
+        reads.spawn(async move { client.read(build_read(index), options).await.unwrap() });
+        sleep(Duration::from_millis(1)).await;
+    }
+    reads.join_all().await;
+    let read_counts = [1, 2, 3].map(|node_id| cluster.count_reads(node_id));
+    assert_eq!(read_counts, [1_500, 1_500, 0]);
+    let calls = cluster.reads.lock();
+    let messages = calls.iter().map(|call| (call.node_id, call.arrival_time));
+    let message_count = HashSet::<_>::from_iter(messages).len();
+    assert!(message_count < calls.len() / 2, "{message_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn caller_that_waits_for_each_read_waits_for_no_batch() {
     let client = Client::with_connector(["seed"], create_cluster(4, 5));
     client.refresh_topology().await.unwrap();
