@@ -25,6 +25,7 @@ use crate::attempts::selection::Destination;
 use crate::replicas::batching::Dispatch;
 use crate::replicas::hedging::{HedgePolicy, MAX_IDLE_QUEUE_DELAY};
 use crate::replicas::replica::{Health, InFlightRequest, Replica};
+use crate::routing::attempt_budget::ExtraAttempt;
 use crate::routing::deadline::CallDeadline;
 use crate::routing::{Route, ShardState};
 
@@ -232,7 +233,7 @@ impl<'a> ShardCall<'a> {
             sleep_until(self.next_attempt_time).await;
             // Without an untried replica the round ends, which costs nothing.
             while self.find_untried_replica().is_some() && !self.try_pay_from_reserve() {
-                if self.try_pay_for_attempt() {
+                if self.try_pay_for_attempt(ExtraAttempt::Hedge) {
                     return true;
                 }
                 sleep(self.hedge_delay).await;
@@ -254,10 +255,10 @@ impl<'a> ShardCall<'a> {
     }
 
     /// Returns whether the next replica is expected to admit the read, and the budget has paid for it.
-    fn try_pay_for_attempt(&self) -> bool {
+    fn try_pay_for_attempt(&self, attempt: ExtraAttempt) -> bool {
         (self.find_untried_replica())
             .is_some_and(|replica| replica.admits(self.route.get_ranked_read()))
-            && self.route.topology.attempt_budget.try_withdraw()
+            && self.route.topology.attempt_budget.try_withdraw(attempt)
     }
 
     /// Returns whether the next replica responds and is idle, and the shard's reserve has paid for it.
@@ -379,8 +380,8 @@ impl<'a> ShardCall<'a> {
         if self.destination.is_write() {
             return true;
         }
-        self.are_rounds_paid =
-            self.are_rounds_paid || self.route.topology.attempt_budget.try_withdraw();
+        let budget = &self.route.topology.attempt_budget;
+        self.are_rounds_paid = self.are_rounds_paid || budget.try_withdraw(ExtraAttempt::Retry);
         self.are_rounds_paid
     }
 
@@ -488,7 +489,7 @@ impl<'a> ShardCall<'a> {
             self.next_attempt_time += self.hedge_delay;
             return Ok(());
         }
-        self.is_next_attempt_paid = self.try_pay_for_attempt();
+        self.is_next_attempt_paid = self.try_pay_for_attempt(ExtraAttempt::Retry);
         match self.is_next_attempt_paid {
             true => Ok(()),
             false => self.end_round(),

@@ -111,6 +111,24 @@ async fn hedges_that_lose_are_a_small_share_of_the_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hedges_that_lose_leave_the_budget_for_the_refusals_of_one_node() {
+    let mut cluster = MockCluster::new(1).script_reads(|call| {
+        if call.node_id == 1 && call.request.admission_rank.is_multiple_of(64) {
+            return Err(Error {
+                admission_limit: MAX_ADMISSION_RANK,
+                ..Error::overloaded("the read has waited too long")
+            });
+        }
+        Ok(ReadResult::Query(QueryResult::default()))
+    });
+    cluster.read_index_delay = Duration::from_secs(2);
+    let (_, session) = cluster.open_session();
+    for _ in 0..5 {
+        assert_eq!(send_queries(&session).await, READ_COUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_reads_of_all_shards_retry_within_one_budget_and_refused_writes_all_wait() {
     let end_time = tokio::time::Instant::now() + Duration::from_secs(3);
     let check_overload = move |time| match time < end_time {
