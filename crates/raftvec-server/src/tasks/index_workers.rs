@@ -24,6 +24,8 @@ const LONG_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A backlog of this many vector values costs a query about as much as its search.
 const MIN_DUE_VALUE_COUNT: u64 = 3 << 20;
+/// Other work gets a step after requested payload indexes have been built for this long.
+const MAX_REQUESTED_WORK_DURATION: Duration = Duration::from_millis(50);
 
 /// Starts the workers, which run until `stop` is cancelled.
 pub fn start_index_workers(cluster: &ClusterNode, stop: &CancellationToken) -> std::io::Result<()> {
@@ -117,6 +119,16 @@ fn maintain_indexes(replicas: &[Arc<ShardReplica>]) -> bool {
         set_deadline((urgency != Urgency::Deferrable).then(Instant::now));
         let did_work = replica.machine.shard.run_index_maintenance();
         yield_if_due();
+        if did_work {
+            // A read requests a block once parsing its payloads has cost as much as the index would. A
+            // deferral therefore only adds load. See journal/2280-the-returned-node.md.
+            set_deadline(Some(Instant::now()));
+            repeat_steps(replicas, MAX_REQUESTED_WORK_DURATION, |replica| {
+                let did_work = replica.machine.shard.index_requested_block();
+                yield_if_due();
+                did_work
+            });
+        }
         did_work
     });
     if !did_work {
@@ -147,6 +159,14 @@ fn run_round<T>(
         })
 }
 
+/// Runs a step on each replica in turn, until none has work or a round ends after `max_duration`.
+fn repeat_steps<T>(replicas: &[T], max_duration: Duration, mut run_step: impl FnMut(&T) -> bool) {
+    let end_time = Instant::now() + max_duration;
+    while replicas.iter().filter(|replica| run_step(replica)).count() > 0
+        && Instant::now() < end_time
+    {}
+}
+
 /// Linking slows `apply`, and a recovering replica serves only once it has applied its backlog.
 /// A download needs the cores too, and replaces the index.
 fn is_recovering(replica: &Replica) -> bool {
@@ -174,5 +194,21 @@ mod tests {
         };
         while run_round(&[0, 1, 2, 3], |&index| urgencies[index], &mut run_step) {}
         assert_eq!(steps, [1, 1, 1, 3, 3, 0, 2, 2]);
+    }
+
+    #[test]
+    fn steps_repeat_until_no_replica_has_work_or_the_time_has_passed() {
+        for (max_duration, expected_counts) in [
+            (Duration::from_hours(1), [0, 0, 0]),
+            (Duration::ZERO, [0, 4, 1]),
+        ] {
+            let mut remaining_counts = [0_u32, 5, 2];
+            repeat_steps(&[0, 1, 2], max_duration, |&index| {
+                let count = remaining_counts[index];
+                remaining_counts[index] = count.saturating_sub(1);
+                count > 0
+            });
+            assert_eq!(remaining_counts, expected_counts);
+        }
     }
 }

@@ -293,6 +293,14 @@ impl Shard {
         payload_indexes.index_next_block(lowest_priority, clone_view) || did_vector_work
     }
 
+    /// Indexes one block of payloads whose lack of an index has slowed reads, and returns whether there
+    /// was any. [`Self::run_index_maintenance`] does that too, after its other work.
+    pub fn index_requested_block(&self) -> bool {
+        let payload_indexes = self.published_view.load().payload_indexes.clone();
+        let clone_view = || View::clone(&self.published_view.load());
+        payload_indexes.index_next_block(Priority::Requested, clone_view)
+    }
+
     /// Returns whether the last entry left compaction unfinished. Any further entry continues it.
     pub fn has_pending_compaction(&self) -> bool {
         let view = self.published_view.load();

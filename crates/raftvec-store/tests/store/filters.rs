@@ -155,6 +155,27 @@ fn indexes_follow_declarations_and_reads() {
 }
 
 #[test]
+fn only_the_blocks_that_slow_a_read_are_requested() {
+    let mut replica = Replica::new(&["a"]);
+    replica.write(upsert_ids(0..3_000, &["a"]));
+    replica.finish_maintenance();
+    replica.write(create_payload_index("group"));
+    assert!(!replica.shard.index_requested_block());
+
+    let query = create_filtered_query(0, 10, &Filter::match_any("seed", [5_i64]));
+    let request = ReadRequest {
+        target: replica.target.clone(),
+        operation: Some(Read::Query(query)),
+        ..ReadRequest::default()
+    };
+    let response = replica.shard.read(&request);
+    assert!(replica.shard.may_scan(&request));
+    while replica.shard.index_requested_block() {}
+    assert_eq!(replica.shard.read(&request), response);
+    assert!(!replica.shard.may_scan(&request));
+}
+
+#[test]
 fn strict_and_uuid_matches_do_not_depend_on_the_built_indexes() {
     const UUID: &str = "550e8400-e29b-41d4-a716-446655440000";
     let payloads = [
