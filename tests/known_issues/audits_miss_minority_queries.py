@@ -1,7 +1,9 @@
 """With a graph, a minority of the queries keeps a low recall while the others hide it from the audits.
 
 A vector is the sum of a language's offset and a passage's content. MINORITY_SHARE of the queries
-paraphrase a passage in another language. With --control all do, so the audits detect their misses.
+paraphrase a passage in another language, and the table has more languages than it can have regions.
+A last batch of only paraphrases shows the misses of a shift before the audits have sampled it.
+With --control there are four languages, which the table detects as regions.
 The low --graph-threshold stands for a table that is large enough to prefer its graph.
 """
 
@@ -11,9 +13,9 @@ from harness.cluster import Cluster
 from harness.script import IS_CONTROL, run_script, wait_until
 
 COLLECTION, MIN_RECALL, K = "/collections/c", 0.95, 4
-DIMENSION, LANGUAGE_COUNT, PASSAGE_COUNT = 128, 4, 200_000
+DIMENSION, LANGUAGE_COUNT, PASSAGE_COUNT = 128, 4 if IS_CONTROL else 100, 200_000
 POOL_SIZE, BATCH_SIZE, BATCH_COUNT = 800, 20, 1_000
-MINORITY_SHARE = 1.0 if IS_CONTROL else 0.05
+MINORITY_SHARE, NEW_BATCH_SIZE = 0.05, 300
 rng = np.random.default_rng(1)
 
 
@@ -48,20 +50,29 @@ def find_violations():
         np.save(cluster.root / "vectors.npy", vectors)
         cluster.check_command(0, "import", "c", cluster.root / "vectors.npy", "--first-id=0")
         wait_until(lambda: cluster.call(0, "GET", COLLECTION)["status"] == "green", 200)
-        for _ in range(BATCH_COUNT):
-            is_paraphrase = rng.random(BATCH_SIZE) < MINORITY_SHARE
-            indexes = rng.integers(POOL_SIZE, size=BATCH_SIZE) + POOL_SIZE * is_paraphrase
+
+        def measure_recalls(is_paraphrase):
+            """Send one batch, and return the recall of each of its paraphrases."""
+            indexes = rng.integers(POOL_SIZE, size=len(is_paraphrase)) + POOL_SIZE * is_paraphrase
             body = {"searches": [{"query": queries[i].tolist(), "limit": K} for i in indexes]}
             results = cluster.call(0, "POST", f"{COLLECTION}/points/query/batch", body)
-            recalls += [
+            return [
                 len({hit["id"] for hit in result["points"]} & expected_ids[index]) / K
                 for index, result in zip(indexes, results)
                 if index >= POOL_SIZE
             ]
+
+        for _ in range(BATCH_COUNT):
+            recalls += measure_recalls(rng.random(BATCH_SIZE) < MINORITY_SHARE)
+        new_recalls = measure_recalls(np.full(NEW_BATCH_SIZE, True))
     # The first half lets the audits adapt.
-    recall = np.mean(recalls[len(recalls) // 2 :])
-    print(f"paraphrases: {recall=:.3f}")
-    return [f"paraphrases: {recall=:.3f} is under {MIN_RECALL}"] if recall < MIN_RECALL else []
+    means = {"minority": np.mean(recalls[len(recalls) // 2 :]), "batch": np.mean(new_recalls)}
+    print(means)
+    return [
+        f"{name} of paraphrases: {recall=:.3f} is under {MIN_RECALL}"
+        for name, recall in means.items()
+        if recall < MIN_RECALL
+    ]
 
 
 run_script(find_violations)

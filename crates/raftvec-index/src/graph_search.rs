@@ -42,12 +42,16 @@ const MIN_SKETCH_SCAN_LENGTH_PER_RESULT: usize = 32;
 /// A scan of records lowers its threshold after this many slots, and then at doubling intervals.
 const FIRST_SCAN_STEP_LENGTH: usize = 128;
 
+/// The row that a translated query must find is far nearer to it than any other, so a narrow beam suffices.
+const TRANSLATED_BEAM_WIDTH: usize = 32;
+
 /// One query on the records of one table.
 pub(crate) struct RecordSearch<'a, R> {
     k: usize,
     effective_k: usize,
     table: &'a Table,
     graph: &'a Graph<'a>,
+    vector: &'a [f32],
     query: &'a EncodedQuery,
     filter: &'a TableFilter<'a, R>,
     calibrations: &'a Calibrations,
@@ -70,7 +74,7 @@ pub(crate) struct RecordSearch<'a, R> {
 impl<'a, R: RowSource> RecordSearch<'a, R> {
     pub fn new(
         (table, state, graph): (&'a Table, &'a SearchState, &'a Graph<'a>),
-        query: &'a EncodedQuery,
+        (vector, query): (&'a [f32], &'a EncodedQuery),
         ResultCount { k, effective_k }: ResultCount,
         filter: &'a TableFilter<'a, R>,
     ) -> Self {
@@ -88,6 +92,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             effective_k,
             table,
             graph,
+            vector,
             query,
             filter,
             calibrations: &state.calibrations,
@@ -306,6 +311,28 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         ))
     }
 
+    /// Adds the nearest nodes of each other region that may have a result to `search`. Returns the cost of that,
+    /// or `None` if a scan is cheaper.
+    fn search_other_regions(&self, search: &mut BeamSearch) -> Option<usize> {
+        let detection = self.table.region_detection.load();
+        let Some(regions) = detection.as_ref().and_then(|found| found.regions.as_ref()) else {
+            return Some(0);
+        };
+        let last_index = (search.iter_match_indexes(|slot| self.filter.accepts_slot(slot)))
+            .nth(self.effective_k - 1)?;
+        let translations =
+            regions.translate_query(self.vector, search.compute_squared_distance(last_index));
+        let cost = translations.len() * TRANSLATED_BEAM_WIDTH * self.cost_model.expansion_cost;
+        if cost > self.get_scan_cost() {
+            return None;
+        }
+        for translation in translations {
+            let query = self.table.quantizer.encode_query(&translation);
+            search.visit_nearest_nodes(&query, TRANSLATED_BEAM_WIDTH);
+        }
+        Some(cost)
+    }
+
     /// Returns the accepted and the untested slots of a sufficient beam, or `None` as soon as a scan
     /// is estimated to be cheaper.
     ///
@@ -327,8 +354,10 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         }
         let mut search = BeamSearch::new(self.graph, self.query, &[]);
         let mut rank = (self.k as f32 / self.counters.live_share) as usize;
+        let mut region_cost = None;
         loop {
             let covered_rank = self.expand_search(&mut search, rank)?;
+            self.cost += region_cost.unwrap_or(0);
             if rows_per_match <= 1 {
                 self.filter.prefetch_slots(
                     self.graph.slots,
@@ -347,6 +376,12 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
                     let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;
                     if search.reassess_query(near_index) {
                         continue;
+                    }
+                    if region_cost.is_none() {
+                        region_cost = Some(self.search_other_regions(&mut search)?);
+                        if region_cost != Some(0) {
+                            continue;
+                        }
                     }
                     if self.is_audited && self.plan.is_none() {
                         let class = self.classify_query(&mut search)?;

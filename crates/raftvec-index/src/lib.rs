@@ -37,6 +37,7 @@ mod quantizer;
 mod query;
 mod record;
 mod record_batch;
+mod regions;
 mod reuse_log;
 mod rotation;
 mod row_column;

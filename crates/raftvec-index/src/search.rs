@@ -320,7 +320,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         let graph = &table.pin_loaded_graph(state.in_place_view.as_deref());
         let mut search = RecordSearch::new(
             (table, state, graph),
-            query,
+            (self.request.query, query),
             self.request.count,
             self.filter,
         );
@@ -349,6 +349,7 @@ impl<R: RowSource> TableSearch<'_, R> {
         table.workload.record_query(query, cost, sample_size);
         let change_count = table.state.get_counters().change_count;
         (calibrations.find_due_source(change_count, &table.workload)).is_some()
+            || table.is_region_detection_due()
     }
 }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwapOption;
 use parking_lot::RwLock;
 use raftvec_priority::{PageFaultPermit, yield_if_due};
 use rand::prelude::*;
@@ -20,6 +21,7 @@ use crate::in_place::InPlaceView;
 use crate::pin::Pin;
 use crate::quantizer::Quantizer;
 use crate::record::Record;
+use crate::regions::RegionDetection;
 use crate::reuse_log::ReuseLog;
 use crate::row_source::{RowSource, read_vector};
 use crate::slots::{SlotState, Slots};
@@ -85,6 +87,7 @@ pub(crate) struct Table {
     pub workload: Workload,
     pub audit: Audit,
     pub deferred_audits: AuditQueue,
+    pub region_detection: ArcSwapOption<RegionDetection>,
     pub graph_economy: GraphEconomy,
 }
 
@@ -106,6 +109,7 @@ impl Table {
             workload: Workload::default(),
             audit: Audit::default(),
             deferred_audits: AuditQueue::default(),
+            region_detection: ArcSwapOption::empty(),
             graph_economy: GraphEconomy::default(),
         }
     }
@@ -377,5 +381,6 @@ impl Table {
             + state.uncovered.get_memory_bytes()
             + self.workload.get_memory_bytes()
             + self.audit.get_memory_bytes()
+            + (self.region_detection.load().as_ref()).map_or(0, |found| found.get_memory_bytes())
     }
 }

@@ -12,13 +12,15 @@ use rand_distr::{Exp1, StandardNormal};
 
 pub type Vector = Vec<f32>;
 type Sampler = Box<dyn Fn(usize, &mut SmallRng) -> Vector + Sync>;
+type Translator = Box<dyn Fn(&[f32], &mut SmallRng) -> Vector + Sync>;
 
 pub const SYNTHETIC_NAMES: &str = "reference,shard,reference_768,shard_768,isotropic,topic_sums,\
     full_rank_topic,noisy_rare_topics,separated_clusters,flat_clusters,small_groups,\
     near_duplicates,identical_fifth,offset,clusters_129,varied_norms,sparse_counts,matrix_factors,\
     histograms,table_columns,coordinates,time_series,fingerprints,zero_vectors,short_vectors,\
     long_vectors,subjects,tiny_subjects,subjects_of_tight_topics,subjects_with_spectrum,\
-    zero_vectors_with_spectrum";
+    zero_vectors_with_spectrum,languages,languages_768,languages_dot,near_languages,\
+    uneven_languages,languages_with_topics,forty_languages";
 
 /// A distribution of vectors that consists of topics.
 pub struct Distribution {
@@ -30,6 +32,8 @@ pub struct Distribution {
     sampler: Sampler,
     /// Set for embeddings of real text.
     pub text: Option<Text>,
+    /// Set if the topics are languages. Returns a paraphrase of a row in another one.
+    pub translator: Option<Translator>,
 }
 
 pub struct Text {
@@ -77,6 +81,7 @@ impl Distribution {
             topic_count: topic_count.max(1),
             sampler: Box::new(move |topic, rng| sampler(topic, rng).to_vec()),
             text: None,
+            translator: None,
         }
     }
 

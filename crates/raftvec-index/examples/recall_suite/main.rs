@@ -5,6 +5,7 @@
 
 mod data;
 mod filter;
+mod languages;
 mod measurement;
 mod queries;
 mod rare_rows;
@@ -21,12 +22,15 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::data::{Distribution, SYNTHETIC_NAMES, Vector};
 use crate::filter::Filter;
+use crate::languages::create_languages;
 use crate::measurement::{Measurement, find_exact_neighbors};
 use crate::queries::{QueryKind, Request};
 use crate::rare_rows::create_rare_rows;
 use crate::replica::{IndexKind, Replica};
 
 const MIN_RECALL: f64 = 0.95;
+/// This many ordinary queries precede each translated one, so that the audits rarely sample it.
+const ORDINARY_QUERIES_PER_TRANSLATION: usize = 19;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Phase {
@@ -182,7 +186,8 @@ impl Run<'_> {
         }
         let kinds = &self.arguments.kinds;
         for &kind in QueryKind::value_variants() {
-            if kinds.is_empty() || kinds.contains(&kind) {
+            let is_possible = kind != QueryKind::Translated || self.data.translator.is_some();
+            if is_possible && (kinds.is_empty() || kinds.contains(&kind)) {
                 self.measure_kind(phase, kind)?;
             }
         }
@@ -194,6 +199,10 @@ impl Run<'_> {
         let sample_query =
             |_| replica.prepare_vector(kind.sample_query(&self.data, replica, &mut self.rng));
         let queries = Vec::from_iter((0..arguments.query_count).map(sample_query));
+        let unmeasured_count =
+            usize::from(kind == QueryKind::Translated) * ORDINARY_QUERIES_PER_TRANSLATION;
+        let sample_ordinary = |_| replica.prepare_vector(self.data.sample_vector(&mut self.rng));
+        let unmeasured = Vec::from_iter((0..unmeasured_count * queries.len()).map(sample_ordinary));
         let requests = match arguments.deployment_mix {
             true => Request::list_deployment_mix(),
             false => Vec::from_iter(
@@ -227,7 +236,7 @@ impl Run<'_> {
                         (replica, index_kind),
                         request,
                         filter,
-                        &queries,
+                        (&queries, &unmeasured),
                         &expected,
                     )?;
                     let Request {
@@ -287,7 +296,9 @@ fn main() -> Result<()> {
     for name in &arguments.data {
         let data = match Path::new(name) {
             directory if directory.is_dir() => Distribution::load_text(directory, arguments.seed)?,
-            _ => match create_rare_rows(name, arguments.row_count, arguments.seed) {
+            _ => match create_rare_rows(name, arguments.row_count, arguments.seed)
+                .or_else(|| create_languages(name, arguments.seed))
+            {
                 Some(data) => data,
                 None => Distribution::create_synthetic(name, arguments.row_count, arguments.seed)?,
             },

@@ -103,20 +103,25 @@ fn compute_mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
 impl Measurement {
     pub const HEADER: &str = "recall\terror\tcpu_us\tp99_us\tscanned\treranks";
 
-    /// Fails if a result is short, or has a row that is dead or does not match.
+    /// Fails if a result is short, or has a row that is dead or does not match. An equal part of
+    /// `unmeasured_queries` precedes each query, and counts only in the shares of scans and reranks.
     pub fn run_queries(
         pool: &ThreadPool,
         (replica, index_kind): (&Replica, IndexKind),
         request: Request,
         filter: &Filter,
-        queries: &[Vector],
+        (queries, unmeasured_queries): (&[Vector], &[Vector]),
         expected: &[Vec<Neighbor>],
     ) -> Result<Self> {
         let (k, effective_k) = request.get_shard_counts();
         let (count, weights) = (ResultCount { k, effective_k }, request.list_rank_weights());
         let index = &replica.indexes[&index_kind];
-        let run_query = |(query, expected): (&Vector, &Vec<Neighbor>)| {
+        let run_query = |(query_index, (query, expected)): (usize, (&Vector, &Vec<Neighbor>))| {
             let row_filter = (request.selection != Selection::All).then_some(filter as RowFilter);
+            let part_length = unmeasured_queries.len() / queries.len();
+            for query in &unmeasured_queries[query_index * part_length..][..part_length] {
+                index.search(TENANT, query, count, &replica.rows, row_filter)?;
+            }
             let start = get_thread_cpu_time();
             let actual = index.search(TENANT, query, count, &replica.rows, row_filter)?;
             let microseconds = (get_thread_cpu_time() - start).as_secs_f64() * 1e6;
@@ -149,11 +154,12 @@ impl Measurement {
         let warm_up = queries
             .par_iter()
             .zip(expected)
+            .enumerate()
             .skip(queries.len() * 9 / 10);
         pool.install(|| warm_up.map(run_query).collect::<Result<Vec<_>>>())?;
         let scan_count = index.get_statistics().scan_count;
         replica.rows.read_count.store(0, Ordering::Relaxed);
-        let pairs = queries.par_iter().zip(expected);
+        let pairs = queries.par_iter().zip(expected).enumerate();
         let results: Vec<_> = pool.install(|| pairs.map(run_query).collect::<Result<_>>())?;
         let (recalls, (mut microseconds, audit_times)): (Vec<f64>, (Vec<f64>, Vec<f64>)) =
             results.into_iter().unzip();
@@ -161,13 +167,14 @@ impl Measurement {
         let (recall, query_count) = (compute_mean(recalls.iter().copied()), queries.len() as f64);
         let variance = compute_mean(recalls.iter().map(|value| (value - recall).powi(2)));
         let scan_count = (index.get_statistics().scan_count - scan_count) as f64;
+        let search_count = query_count + unmeasured_queries.len() as f64;
         Ok(Self {
             recall,
             standard_error: (variance / query_count).sqrt(),
             microseconds,
             audit_microseconds: compute_mean(audit_times.into_iter()),
-            scan_share: scan_count / query_count,
-            rerank_count: replica.rows.read_count.load(Ordering::Relaxed) as f64 / query_count,
+            scan_share: scan_count / search_count,
+            rerank_count: replica.rows.read_count.load(Ordering::Relaxed) as f64 / search_count,
         })
     }
 

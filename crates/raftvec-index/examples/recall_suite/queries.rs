@@ -28,6 +28,8 @@ pub enum QueryKind {
     Isotropic,
     /// The first two components of an ordinary query.
     TwoAxes,
+    /// A paraphrase of a stored row in another language, if the data has languages. It hides among ordinary queries.
+    Translated,
 }
 
 fn compute_mean(vectors: &[Vector]) -> Vector {
@@ -77,6 +79,10 @@ impl QueryKind {
             }
             Self::Negated => data.sample_vector(rng).iter().map(|value| -value).collect(),
             Self::Isotropic => sample_direction(&data.sample_vector(rng), rng),
+            Self::Translated => {
+                let translate_row = data.translator.as_ref().expect("the data has languages");
+                translate_row(&replica.sample_stored_vector(rng), rng)
+            }
             Self::TwoAxes => {
                 let mut vector = data.sample_vector(rng);
                 vector[2..].fill(0.0);
@@ -134,6 +140,7 @@ impl Request {
                 | QueryKind::Mean3
                 | QueryKind::Mean5
                 | QueryKind::Mean8
+                | QueryKind::Translated
         ) {
             requests.push((Selection::All, 10, 16));
         }

@@ -21,7 +21,7 @@ struct Topics {
     has_spectrum: bool,
 }
 
-fn normalize_array(vector: Array1<f32>) -> Array1<f32> {
+pub fn normalize_array(vector: Array1<f32>) -> Array1<f32> {
     &vector / vector.dot(&vector).sqrt()
 }
 

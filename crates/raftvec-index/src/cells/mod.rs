@@ -19,6 +19,7 @@ mod directory;
 mod encoding;
 mod file;
 mod frame;
+mod grouping;
 mod index;
 mod kernels;
 mod lanes;

@@ -85,6 +85,9 @@ pub(crate) fn load_tenants(
     }
     let statistics = QueryStatistics::parse_list(bytes, root.tables.len())?;
     for (statistics, table) in statistics.into_iter().zip(ordered_tables) {
+        if statistics.has_regions {
+            table.detect_regions(rows);
+        }
         // No audit has verified a graph that has lost nodes.
         if !lost_counts.contains_key(&table.id) {
             statistics.restore_table(table);

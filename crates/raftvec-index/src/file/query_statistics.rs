@@ -13,6 +13,8 @@ use crate::table::Table;
 pub(super) struct QueryStatistics {
     audit: SavedAudit,
     cell_costs: SavedCellCosts,
+    /// Their centers are not saved, because a purge would have to remove the share of deleted rows.
+    pub has_regions: bool,
 }
 
 impl QueryStatistics {
@@ -20,6 +22,8 @@ impl QueryStatistics {
         Self {
             audit: table.audit.capture_classes(),
             cell_costs: table.graph_economy.capture_cell_costs(),
+            has_regions: (table.region_detection.load().as_ref())
+                .is_some_and(|detection| detection.regions.is_some()),
         }
     }
 

@@ -264,6 +264,10 @@ impl SerialJobs {
         self.measurement
             .take_if(|job| load.defers_measurements || job.is_superseded(load.is_loading));
         if !load.defers_measurements {
+            if table.is_region_detection_due() {
+                table.detect_regions(rows);
+                progress = progress.max(Progress::Advanced);
+            }
             progress = progress.max(run_job(
                 &mut self.screening,
                 || Measurement::start_screening_if_due(table),

@@ -23,7 +23,7 @@ struct Passages {
     contents: Vec<Vec<f32>>,
 }
 
-fn sample_directions(generator: &mut Generator, count: usize, exponent: f32) -> Vec<Vec<f32>> {
+pub fn sample_directions(generator: &mut Generator, count: usize, exponent: f32) -> Vec<Vec<f32>> {
     let mut vectors = map_components(generator.sample_gaussian(count), |axis, value| {
         value * (axis as f32 + 1.0).powf(-exponent / 2.0)
     });
@@ -44,6 +44,8 @@ impl Passages {
         let vectors = (0..PASSAGE_COUNT).map(|index| passages.paraphrase_passage(index, 0));
         fixture.append_vectors(vectors.collect());
         fixture.finish_maintenance();
+        // Without the languages as regions, only the audits protect a query in another language.
+        fixture.get_current_table().region_detection.store(None);
         (passages, fixture)
     }
 

@@ -22,6 +22,7 @@ mod linking;
 mod merged_results;
 mod rare_topics;
 mod recall;
+mod regions;
 mod scan;
 mod small_clusters;
 mod spare_memory;

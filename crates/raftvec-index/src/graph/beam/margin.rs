@@ -71,6 +71,14 @@ impl BeamSearch<'_> {
         })
     }
 
+    /// Returns the query's squared distance from the node at `index` of the beam.
+    pub fn compute_squared_distance(&self, index: usize) -> f32 {
+        let entry = self.frontier.beam[index];
+        let record = self.graph.slots.get_record(entry.get_slot());
+        let excess = entry.get_distance() - self.query.compute_ideal_distance(record);
+        self.query.convert_to_squared_distance(excess, record)
+    }
+
     /// Raises the effort of the following expansions if the query's nearest nodes are unlike those at
     /// `rank`. Returns whether it did.
     ///

@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use super::{BeamSearch, Entry, Estimates, RecordBatch};
+use super::{BeamSearch, EncodedQuery, Entry, Estimates, RecordBatch};
 
 /// The number of entry points from which a search starts.
 const START_NODE_COUNT: usize = 16;
@@ -60,10 +60,15 @@ impl BeamSearch<'_> {
         let image = self
             .query
             .reflect_record(self.graph.slots.get_record(nearest));
-        let mut search = BeamSearch::new(self.graph, &image, &self.frontier.excluded_slots);
-        search.expand_beam(REFLECTED_BEAM_WIDTH);
-        self.visit_slots(&Vec::from_iter(search.iter_slots()));
+        self.visit_nearest_nodes(&image, REFLECTED_BEAM_WIDTH);
         true
+    }
+
+    /// Visits the beam of a search of `width` for another `query`. An expansion must follow.
+    pub fn visit_nearest_nodes(&mut self, query: &EncodedQuery, width: usize) {
+        let mut search = BeamSearch::new(self.graph, query, &self.frontier.excluded_slots);
+        search.expand_beam(width);
+        self.visit_slots(&Vec::from_iter(search.iter_slots()));
     }
 
     /// Descends greedily from each of the nearest `DESCENT_COUNT` `positions`, for at most
