@@ -38,9 +38,10 @@ const UNTRUSTED_AUDIT_INTERVAL: u32 = 4;
 const TARGET_MISS_SHARE: f32 = 0.025;
 /// The change of the margin's exponent per missed share above the target. The margin thus rises before the class scans.
 const MARGIN_GAIN: f32 = 0.4;
-/// The margin is multiplied by 2 to the power of the exponent if that is positive. The negative range absorbs noise.
+/// The margin is multiplied by 2 to the power of the exponent, limited to 0 to 1. The ranges beyond those absorb
+/// noise. Without the upper one, misses near the limit would be forgotten (journal 2201).
 const MIN_MARGIN_EXPONENT: f32 = -0.6;
-const MAX_MARGIN_EXPONENT: f32 = 1.0;
+const MAX_MARGIN_EXPONENT: f32 = 1.6;
 /// Routine audits that take longer are too rare to affect the p99 of a class's latency.
 const SLOW_SCAN_TIME: Duration = Duration::from_millis(20);
 const SLOW_AUDIT_INTERVAL: u32 = 200;
@@ -145,7 +146,7 @@ impl Audit {
             || state.unaudited_count >= UNTRUSTED_AUDIT_INTERVAL;
         searches_graph.then(|| SearchPlan {
             class,
-            margin_factor: state.margin_exponent.max(0.0).exp2(),
+            margin_factor: state.margin_exponent.clamp(0.0, 1.0).exp2(),
             is_trusted,
             deficit: state.deficit,
             unaudited_count: state.unaudited_count,

@@ -69,15 +69,15 @@ fn scans_add_under_a_fifth_to_a_class_whose_calibrated_or_doubled_margin_suffice
     }
 }
 
-/// A known issue: the recall is 0.947. See journal/2340-review-of-changed-tests.md.
 #[test]
-#[should_panic(expected = "recall=0.94")]
 fn recall_holds_for_a_class_that_needs_nearly_twice_its_margin() {
-    let mut simulation = Simulation::new();
-    let get_miss_probability = |factor: f32| 0.3 / f64::from(factor).powi(4);
-    simulation.run_queries(100_000, get_miss_probability);
-    let [recall, _] = simulation.run_queries(3_000_000, get_miss_probability);
-    assert!(recall >= 0.95, "recall={recall}");
+    for probability in [0.15, 0.2, 0.3, 0.36, 0.5, 0.7] {
+        let mut simulation = Simulation::new();
+        let get_miss_probability = |factor: f32| probability / f64::from(factor).powi(4);
+        simulation.run_queries(100_000, get_miss_probability);
+        let [recall, _] = simulation.run_queries(3_000_000, get_miss_probability);
+        assert!(recall >= 0.95, "probability={probability}, recall={recall}");
+    }
 }
 
 #[test]
