@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub file_sizes: FileSizes,
     /// A bulk linking session frees its partition after this long without a batch.
     pub bulk_idle_timeout: Duration,
+    /// From this age on, few changes make a table detect its regions again.
+    pub max_region_age: Duration,
     pub write_pacer: Mutex<WritePacer>,
     /// The age at which a repeated calibration starts. It is random, so that it differs between replicas.
     pub calibration_start_age: f32,
@@ -70,6 +72,7 @@ impl Context {
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),
             bulk_idle_timeout: Duration::from_secs(5),
+            max_region_age: Duration::from_secs(30),
             write_pacer: Mutex::default(),
             calibration_start_age: rand::random_range(EARLY_START_AGES),
             are_queries_late: raftvec_priority::are_queries_late,

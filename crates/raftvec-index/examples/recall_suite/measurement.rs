@@ -121,6 +121,7 @@ impl Measurement {
             let part_length = unmeasured_queries.len() / queries.len();
             for query in &unmeasured_queries[query_index * part_length..][..part_length] {
                 index.search(TENANT, query, count, &replica.rows, row_filter)?;
+                index.run_deferred_audits(TENANT, &replica.rows);
             }
             let start = get_thread_cpu_time();
             let actual = index.search(TENANT, query, count, &replica.rows, row_filter)?;

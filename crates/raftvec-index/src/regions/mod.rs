@@ -17,9 +17,8 @@ use crate::table_state::Counters;
 /// A detection is due after one change of the graph per this many slots, and at least the next number.
 const SLOTS_PER_CHANGE: u64 = 50;
 const MIN_URGENT_CHANGE_COUNT: u64 = 4096;
-/// It is also due after this many changes, which can fill a cell, once the last one is `MAX_AGE` old.
+/// It is also due after this many changes, which can fill a cell, once the last one is `max_region_age` old.
 const MIN_CHANGE_COUNT: u64 = 256;
-const MAX_AGE: Duration = Duration::from_secs(30);
 /// Both sides of the comparison in [`Regions::translate_query`] are estimates, with errors of a few percent.
 const SQUARED_DISTANCE_TOLERANCE: f64 = 1.1;
 
@@ -75,11 +74,11 @@ pub(crate) struct RegionDetection {
 }
 
 impl RegionDetection {
-    fn is_outdated(&self, counters: Counters, get_time: impl FnOnce() -> Instant) -> bool {
+    fn is_outdated(&self, counters: Counters, max_age: Duration) -> bool {
         let change_count = counters.change_count.saturating_sub(self.change_count);
         let limit = MIN_URGENT_CHANGE_COUNT.max(u64::from(counters.slot_count) / SLOTS_PER_CHANGE);
         change_count >= limit
-            || (change_count >= MIN_CHANGE_COUNT && get_time() >= self.start_time + MAX_AGE)
+            || (change_count >= MIN_CHANGE_COUNT && self.start_time.elapsed() >= max_age)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -94,8 +93,9 @@ impl Table {
         let (state, counters) = (self.state.pin_search_state(), self.state.get_counters());
         state.has_complete_cells
             && state.is_graph_usable
-            && (self.region_detection.load().as_ref())
-                .is_none_or(|detection| detection.is_outdated(counters, Instant::now))
+            && (self.region_detection.load().as_ref()).is_none_or(|detection| {
+                detection.is_outdated(counters, self.context.max_region_age)
+            })
     }
 
     /// Replaces the table's regions with those of a new sample, in about 40 ms at 128 dimensions.
@@ -104,6 +104,17 @@ impl Table {
             change_count: self.state.get_counters().change_count,
             start_time: Instant::now(),
             regions: detection::find_regions(self, rows),
+        };
+        self.region_detection.store(Some(detection.into()));
+    }
+
+    /// Treats the table as one region from now on.
+    #[cfg(test)]
+    pub fn disable_regions(&self) {
+        let detection = RegionDetection {
+            change_count: u64::MAX,
+            start_time: Instant::now(),
+            regions: None,
         };
         self.region_detection.store(Some(detection.into()));
     }
@@ -120,11 +131,11 @@ mod tests {
             change_count: 1_000_000,
             start_time: Instant::now(),
         };
-        for (change_count, age, expected) in [
-            (19_999, Duration::ZERO, false),
-            (20_000, Duration::ZERO, true),
-            (255, MAX_AGE, false),
-            (256, MAX_AGE, true),
+        for (change_count, max_age, expected) in [
+            (19_999, Duration::MAX, false),
+            (20_000, Duration::MAX, true),
+            (255, Duration::ZERO, false),
+            (256, Duration::ZERO, true),
         ] {
             let counters = Counters {
                 slot_count: 1_000_000,
@@ -132,7 +143,7 @@ mod tests {
                 live_share: 1.0,
                 change_count: detection.change_count + change_count,
             };
-            let is_outdated = detection.is_outdated(counters, || detection.start_time + age);
+            let is_outdated = detection.is_outdated(counters, max_age);
             assert_eq!(is_outdated, expected, "change_count={change_count}");
         }
     }

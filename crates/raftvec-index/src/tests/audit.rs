@@ -45,7 +45,7 @@ impl Passages {
         fixture.append_vectors(vectors.collect());
         fixture.finish_maintenance();
         // Without the languages as regions, only the audits protect a query in another language.
-        fixture.get_current_table().region_detection.store(None);
+        fixture.get_current_table().disable_regions();
         (passages, fixture)
     }
 

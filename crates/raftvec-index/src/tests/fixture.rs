@@ -114,6 +114,7 @@ pub fn create_context(config: IndexConfig) -> Context {
         audit_budget: AuditBudget::new(move || query_interval, Duration::default),
         long_scan_time: LONG_SCAN_TIME.get(),
         bulk_idle_timeout: Duration::MAX,
+        max_region_age: Duration::MAX,
         calibration_start_age: CALIBRATION_START_AGE.get(),
         are_queries_late: || ARE_QUERIES_LATE.get(),
         ..Context::new(config)
