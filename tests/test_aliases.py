@@ -81,7 +81,6 @@ def test_acknowledged_switch_is_seen_by_every_router_and_survives_a_restart(
 def test_alias_does_not_reach_a_new_collection_with_the_name_of_its_deleted_one(
     binary: Path, tmp_path: Path, *, has_idempotency_key: bool
 ) -> None:
-    # With API keys, a proxy lets a node route a write that has an idempotency key.
     key_path = tmp_path / "keys"
     key_path.write_text("admin-key\n")
     arguments = [f"--api-key-file={key_path}"]

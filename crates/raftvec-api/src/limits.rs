@@ -20,8 +20,6 @@ pub const MAX_ID_BYTES: usize = 1_024;
 pub const MAX_NAME_BYTES: usize = 255;
 /// Aliases in a cluster, and changes of them in one request.
 pub const MAX_ALIAS_COUNT: usize = 1_000;
-/// Items on one shard that match the `delete_filter` of an upsert.
-pub const MAX_REPLACED_ITEM_COUNT: usize = 32_768;
 /// Shards in a collection.
 pub const MAX_SHARD_COUNT: usize = 1_024;
 /// `CollectionSpec.target_shard_item_count`, unless it is 0.

@@ -6,8 +6,8 @@ use http::{Extensions, HeaderMap, header};
 use raftvec_api::limits::CLIENT_ID_BYTES;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{
-    API_KEY_HEADER, ApiKeyScope, Error, ErrorCode, ReadRequest, Result, WriteId, WriteRequest,
-    scope_to_tenant,
+    API_KEY_HEADER, ApiKeyScope, Error, ErrorCode, ReadRequest, Result, Target, WriteId,
+    WriteRequest,
 };
 
 use crate::key_store::{KeyHash, KeyState};
@@ -93,7 +93,11 @@ impl Caller {
         let operation = request.operation.as_ref();
         let operation = operation.ok_or_else(|| Error::invalid_argument("operation is missing"))?;
         self.authorize(Action::Write(tenant, operation))?;
-        self.scope_write_id(tenant, &mut request.write_id)
+        let layout_version = request
+            .target
+            .as_ref()
+            .map_or(0, Target::get_layout_version);
+        self.scope_write_id(tenant, layout_version, &mut request.write_id)
     }
 
     /// Fails with `OVERLOADED` if the key has exceeded its request rate.
@@ -111,24 +115,28 @@ impl Caller {
         self.inspect_permissions(|permissions| permissions.check_action(action))
     }
 
-    /// Moves the id into a namespace of `tenant`, if the key is limited to tenants.
+    /// Moves the id into a namespace of `tenant`, if the key is limited to tenants. `layout_version` is
+    /// that of the request's route, or 0.
     ///
     /// A shard also looks up `client_id` as it is, and before cluster version 3 records it so. With
     /// another tenant's client id, a caller could otherwise read that tenant's recorded results, or
     /// have its next write acknowledged as a duplicate and discarded.
-    pub fn scope_write_id(&self, tenant: &str, write_id: &mut Option<WriteId>) -> Result<()> {
+    pub fn scope_write_id(
+        &self,
+        tenant: &str,
+        layout_version: u64,
+        write_id: &mut Option<WriteId>,
+    ) -> Result<()> {
+        let Some(write_id) = write_id else {
+            return Ok(());
+        };
         // An id of another length is left for validation to refuse.
-        if let Some(write_id) = write_id
-            && write_id.client_id.len() == CLIENT_ID_BYTES
+        if write_id.client_id.len() == CLIENT_ID_BYTES
             && self.inspect_key(|key| Ok(key.permissions.tenants.is_some()))?
         {
-            if write_id.unscoped_client_ids.is_empty() {
-                write_id.unscoped_client_ids = vec![write_id.client_id.clone()];
-            }
-            for client_id in write_id.iter_scoped_ids_mut() {
-                *client_id = scope_to_tenant(client_id, tenant);
-            }
+            write_id.scope_to_tenant(tenant, layout_version);
         }
+        write_id.original_client_ids.clear();
         Ok(())
     }
 

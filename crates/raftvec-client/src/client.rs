@@ -18,7 +18,6 @@ use crate::routing::deadline::DeadlineExtension;
 use crate::routing::topology::{TopologyCache, build_seed};
 use crate::routing::{CollectionState, Route};
 use crate::write::Writer;
-use crate::write::forwarded_write::forward_write;
 use crate::{GrpcConfig, GrpcConnector, NodeConnector};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -149,10 +148,6 @@ impl Client {
             is_read: false,
         };
         let caller_write_id = request.write_id.as_ref();
-        if caller_write_id.is_some() && self.topology.connector.has_scoped_write_ids() {
-            let forward = |route| async move { forward_write(&route, request).await };
-            return Box::pin(self.route_request(target, class, options, forward)).await;
-        }
         let extension = DeadlineExtension::new(options.timeout.min(MAX_TIMEOUT));
         let deadline_extension = self.extends_write_timeouts.then_some(&extension);
         self.route_request(target, class, options, |route| async move {

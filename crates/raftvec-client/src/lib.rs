@@ -50,4 +50,3 @@ pub use transport::connector::NodeConnector;
 pub use transport::grpc::{
     ApiKeyInterceptor, GrpcChannel, GrpcConfig, GrpcConnector, build_channel,
 };
-pub use write::write_id::scope_to_layout;

@@ -348,7 +348,7 @@ impl Context {
         let mut write_id = (self.keyed_request.as_ref()).map(|request| {
             request.derive_write_id(self.header_tenant.as_deref(), &tenant, write_index)
         });
-        self.caller.scope_write_id(&tenant, &mut write_id)?;
+        self.caller.scope_write_id(&tenant, 0, &mut write_id)?;
         let session = self.session.with_tenant(tenant);
         session.write(operation, write_id).await
     }

@@ -1,6 +1,6 @@
 //! Invalidates the item versions and layouts of the entries that `force-rejoin` has lost.
 
-use raftvec_api::{Error, Result, Target};
+use raftvec_api::{CLUSTER_VERSION_4, Error, Result, Target, WriteId};
 
 use crate::view::View;
 
@@ -44,6 +44,23 @@ impl View {
 
     pub fn raise_layout_epoch(&mut self, epoch: u64) {
         self.last_override.layout_epoch = self.last_override.layout_epoch.max(epoch);
+    }
+
+    /// Fails if `write_id`, which has no result here, requires that no override has lost one.
+    pub fn check_intact_results(&self, write_id: &WriteId) -> Result<()> {
+        if write_id.requires_intact_results
+            && self.last_override.epoch > 0
+            && self.format_version >= CLUSTER_VERSION_4
+        {
+            return Err(Error {
+                may_have_lost_result: true,
+                ..Error::failed_precondition(format!(
+                    "force-rejoin may have lost this write's result on shard {}",
+                    self.config.shard_index
+                ))
+            });
+        }
+        Ok(())
     }
 
     /// Fails if a router that has missed an override uses a layout, or is about to learn one.

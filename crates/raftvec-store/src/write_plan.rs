@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use raftvec_api::limits::{MAX_REPLACED_ITEM_COUNT, MAX_REQUEST_BYTES};
+use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
@@ -39,6 +39,14 @@ pub(crate) fn create_deferral(reason: &str) -> Error {
 
 pub(crate) fn create_outdated_plan_error() -> Error {
     create_deferral("the tenant's items changed while the write was prepared")
+}
+
+/// `row_numbers` must ascend.
+pub(crate) fn encode_rows(row_numbers: impl Iterator<Item = u64>) -> Vec<u8> {
+    let rows = RoaringTreemap::from_sorted_iter(row_numbers).expect("row numbers ascend");
+    let mut bytes = Vec::new();
+    (rows.serialize_into(&mut bytes)).expect("writing to a vector cannot fail");
+    bytes
 }
 
 /// An empty string is the empty set.
@@ -214,11 +222,8 @@ impl View {
             Operation::DeleteByFilter(_) | Operation::DeleteTenant(_) => {
                 prepared.plan.is_bulk = matches.len() > STEP_DELETED_COUNT;
             }
-            _ if operation.is_replacement() && matches.len() > MAX_REPLACED_ITEM_COUNT => {
-                prepared.plan.refusal = Some(Error::invalid_argument(format!(
-                    "the filter matches {} items on one shard, but a write that also upserts can delete at most {MAX_REPLACED_ITEM_COUNT}; send the delete in a request of its own",
-                    matches.len()
-                )));
+            _ if operation.is_replacement() => {
+                prepared.plan.is_bulk = matches.len() > STEP_DELETED_COUNT;
             }
             Operation::EditPayload(edit) => {
                 let editor =
@@ -278,18 +283,12 @@ impl View {
 
     fn create_plan(&self, tenant: &Tenant, matches: &[Location]) -> WritePlan {
         let row_numbers = matches.iter().map(|&item| self.items.get_row_number(item));
-        let rows = RoaringTreemap::from_sorted_iter(row_numbers);
-        let mut matching_rows = Vec::new();
-        let result = rows
-            .expect("row numbers ascend with locations")
-            .serialize_into(&mut matching_rows);
-        result.expect("writing to a vector cannot fail");
         WritePlan {
             tenant_id: tenant.id,
             next_row_number: self.items.next_row_number,
             item_count: tenant.item_count,
             vector_count: count_vectors(tenant),
-            matching_rows: matching_rows.into(),
+            matching_rows: encode_rows(row_numbers).into(),
             ..WritePlan::default()
         }
     }

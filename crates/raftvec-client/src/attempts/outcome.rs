@@ -12,7 +12,7 @@ use crate::attempts::selection::Destination;
 use crate::replicas::batching::Dispatch;
 use crate::routing::deadline::CallDeadline;
 use crate::routing::{Route, ShardState};
-use crate::transport::connector::convert_to_refusal;
+use crate::transport::connector::{UNKNOWN_OUTCOME_PREFIX, convert_to_refusal};
 
 const MAX_HEDGE_WAIT: Duration = Duration::from_secs(30);
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -87,7 +87,7 @@ where
         let is_recorded = std::mem::take(&mut error.is_recorded);
         let may_apply = destination.is_write() && unresolved_count.load(Relaxed) > 0;
         if may_apply && !is_recorded {
-            Error::outcome_unknown(format!("the write may or may not apply: {}", error.message))
+            Error::outcome_unknown(format!("{UNKNOWN_OUTCOME_PREFIX}{}", error.message))
         } else {
             convert_to_refusal(error)
         }

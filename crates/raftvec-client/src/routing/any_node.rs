@@ -14,7 +14,7 @@ use crate::transport::connector::convert_to_refusal;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// All nodes from this index on are pinged at once.
 const MAX_STAGGERED_NODE_COUNT: usize = 8;
-pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn create_empty_list_error() -> Error {
     Error::invalid_argument("the list of node addresses is empty")

@@ -1,6 +1,5 @@
 //! Keeps a client with one cluster, although a node of another may reuse any of its addresses.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,9 +8,7 @@ use futures::stream::FuturesUnordered;
 use raftvec_api::{Error, Node, Result, Topology};
 use tokio::time::{Instant, timeout_at};
 
-use crate::routing::any_node::PING_TIMEOUT;
-use crate::routing::topology::{TopologyCache, call_with_timeout};
-use crate::transport::connector::convert_to_refusal;
+use crate::routing::topology::TopologyCache;
 
 /// A new client waits this long for a majority of its seeds, and then counts those that answered.
 const SEED_POLL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -25,21 +22,6 @@ impl TopologyCache {
             return Ok(());
         }
         self.fetch_from(node, false).await
-    }
-
-    /// Like [`Self::check_node_cluster`], but makes no rate-limited call if a ping confirms the cluster.
-    pub async fn check_node_cluster_by_ping(self: &Arc<Self>, node: &Node) -> Result<()> {
-        let ping = self.connector.ping_for_cluster_id(node);
-        let cluster_id = call_with_timeout(node, PING_TIMEOUT, ping)
-            .await
-            .map_err(convert_to_refusal)?;
-        if self
-            .get_cached()
-            .is_some_and(|known| known.cluster_id == cluster_id)
-        {
-            return Ok(());
-        }
-        self.check_node_cluster(node).await
     }
 
     /// Fails unless `cluster_id`, which `node` has reported, may replace the cluster of `known`.

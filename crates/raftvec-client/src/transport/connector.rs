@@ -12,6 +12,9 @@ use tokio::time::Instant;
 
 use crate::transport::grpc::{GrpcChannel, convert_response};
 
+/// Precedes the cause in the error of a write whose shard has not answered.
+pub(crate) const UNKNOWN_OUTCOME_PREFIX: &str = "the write may or may not apply: ";
+
 /// Sends one request to one node, without retries.
 ///
 /// If the node may have received a write but did not answer, the error must be `OUTCOME_UNKNOWN`.
@@ -40,20 +43,14 @@ pub trait NodeConnector: Send + Sync + 'static {
 
     /// Checks that the node responds, with no side effect.
     async fn ping(&self, node: &Node) -> Result<()> {
-        self.ping_for_cluster_id(node).await.map(drop)
-    }
-
-    /// Returns the cluster id in the node's response to a ping, which may be empty. Unlike a topology
-    /// call, a ping does not count against the API key's rate limit.
-    async fn ping_for_cluster_id(&self, node: &Node) -> Result<String> {
         let response = self
             .get_admin_client(node)?
             .ping(PingRequest::default())
             .await;
         match response {
             // A node that lacks the call has responded too.
-            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(String::new()),
-            response => Ok(convert_response(node, response)?.cluster_id),
+            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(()),
+            response => convert_response(node, response).map(drop),
         }
     }
 
@@ -67,13 +64,6 @@ pub trait NodeConnector: Send + Sync + 'static {
         Ok(convert_response(node, response)?.leads_shard)
     }
 
-    /// Returns whether the nodes may move a caller's write id into its tenant's namespace. A node that
-    /// routes a write does so before it derives the ids of the parts. The client then leaves such a
-    /// write to a node, so that a retry through a node's HTTP API finds the same ids.
-    fn has_scoped_write_ids(&self) -> bool {
-        false
-    }
-
     /// Returns whether the client runs inside `node`. A seed has only its addresses set.
     fn is_local(&self, _node: &Node) -> bool {
         false
@@ -85,6 +75,7 @@ pub(crate) fn convert_to_refusal(error: Error) -> Error {
     if error.code() != ErrorCode::OutcomeUnknown {
         error
     } else {
-        Error::unavailable(error.message)
+        let cause = error.message.strip_prefix(UNKNOWN_OUTCOME_PREFIX);
+        Error::unavailable(cause.unwrap_or(&error.message))
     }
 }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, HashSet};
 
 use futures::future::try_join_all;
-use raftvec_api::limits::MAX_REPLACED_ITEM_COUNT;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     Error, ErrorCode, Filter, GenerationStatus, RecordRefusal, Result, UpdateVectors,
@@ -31,9 +30,6 @@ impl Writer<'_> {
             }
             None if matches!(parts[0].1, Operation::EditPayload(_)) => {
                 Box::pin(self.find_oversized_edit(parts)).await
-            }
-            None if parts[0].1.is_replacement() => {
-                Box::pin(find_oversized_replacement(self.route, parts)).await
             }
             index => Ok(index),
         }
@@ -158,7 +154,7 @@ impl Writer<'_> {
                 token: refusal.token.clone(),
                 ..Error::unavailable(format!(
                     "the write was refused ({refusal}), and a shard could not record that: {}",
-                    error.message
+                    convert_to_refusal(error.clone()).message
                 ))
             }),
         }
@@ -204,22 +200,6 @@ async fn may_replace_incompletely(
         }
     }
     Ok(false)
-}
-
-/// Returns the index of one of `parts` whose filter matches more than [`MAX_REPLACED_ITEM_COUNT`] items.
-async fn find_oversized_replacement(
-    route: &Route<'_>,
-    parts: &[(u32, Operation)],
-) -> Result<Option<usize>> {
-    let counts = parts.iter().map(|(shard_index, part)| {
-        count_matches(
-            route,
-            *shard_index,
-            part.find_filter().cloned().unwrap_or_default(),
-        )
-    });
-    let counts = try_join_all(counts).await?;
-    Ok((counts.into_iter()).position(|count| count > MAX_REPLACED_ITEM_COUNT as u64))
 }
 
 /// Returns the index of the first of `parts` that requires an id which does not exist.

@@ -1,11 +1,9 @@
 //! Splits a write across its shards.
 
 pub(crate) mod failing_parts;
-pub(crate) mod forwarded_write;
 pub(crate) mod preconditions;
 pub(crate) mod schema;
 pub(crate) mod sequence_fence;
-pub(crate) mod write_id;
 pub(crate) mod write_layouts;
 
 use std::collections::BTreeMap;
@@ -26,7 +24,6 @@ use crate::attempts::selection::Destination;
 use crate::replicas::replica::RequestClass;
 use crate::routing::{Route, ShardState};
 use crate::write::preconditions::check_preconditions;
-use crate::write::write_id::scope_to_layout;
 
 /// Longer than an election, after which the followers no longer name a leader that has failed.
 const RELAY_DELAY: Duration = Duration::from_secs(2);
@@ -192,7 +189,11 @@ impl Writer<'_> {
         let shard = self.route.get_shard(shard_index)?;
         let outstanding_write;
         let mut write_id = match self.caller_write_id {
-            Some(write_id) => scope_to_layout(write_id, self.route.layout_version),
+            // A node has checked its caller's API key before it routes the write.
+            Some(write_id) if self.route.topology.is_forwarding => {
+                write_id.scope_to_layout(self.route.layout_version)
+            }
+            Some(write_id) => write_id.scope_to_layout_before_tenant(self.route.layout_version),
             None => {
                 outstanding_write = shard.write_ids.allocate();
                 outstanding_write.id.clone()

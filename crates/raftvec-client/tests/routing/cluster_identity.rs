@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use raftvec_api::write_request::Operation;
 use raftvec_api::*;
 use raftvec_client::Client;
 
@@ -72,33 +71,4 @@ async fn admin_command_is_not_sent_to_another_cluster() {
         let addresses = cluster.admin_addresses.lock();
         assert!(addresses.contains(&"n2".into()) && !addresses.contains(&"n1".into()));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn forwarded_write_is_not_sent_to_another_cluster() {
-    let mut cluster = MockCluster::new(1);
-    cluster.has_scoped_write_ids = true;
-    *cluster.foreign_addresses.lock() = vec!["n1"];
-    let (cluster, session) = cluster.open_session();
-    let deletion = Operation::Delete((0..1).collect());
-    session
-        .write(deletion, Some(build_write_id()))
-        .await
-        .unwrap();
-    assert!(cluster.writes.lock().iter().all(|call| call.node_id != 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn forwarded_write_makes_no_rate_limited_topology_call() {
-    let mut cluster = MockCluster::new(1);
-    cluster.has_scoped_write_ids = true;
-    let (cluster, session) = cluster.open_session();
-    session.count(None).await.unwrap();
-    let expected_count = *cluster.topology_call_count.lock();
-    let deletion = Operation::Delete((0..1).collect());
-    session
-        .write(deletion, Some(build_write_id()))
-        .await
-        .unwrap();
-    assert_eq!(*cluster.topology_call_count.lock(), expected_count);
 }

@@ -36,7 +36,6 @@ pub struct MockCluster {
     /// The gRPC address of each attempted call of the Admin service.
     pub admin_addresses: Mutex<Vec<String>>,
     pub topology_call_count: Mutex<usize>,
-    pub has_scoped_write_ids: bool,
     /// These nodes receive requests and never answer.
     pub silent_node_ids: Mutex<Vec<u64>>,
     /// The ascending intervals in which each node answers nothing.
@@ -107,7 +106,6 @@ impl MockCluster {
             foreign_addresses: Mutex::default(),
             admin_addresses: Mutex::default(),
             topology_call_count: Mutex::default(),
-            has_scoped_write_ids: false,
             silent_node_ids: Mutex::default(),
             stalls: Default::default(),
             jitter: None,
@@ -181,9 +179,7 @@ impl MockCluster {
         target: Option<Target>,
         request: R,
     ) -> (Call<R>, Option<SessionToken>) {
-        let route = target.unwrap().route;
-        assert!(route.is_some() || self.has_scoped_write_ids);
-        let route = route.unwrap_or_default();
+        let route = target.unwrap().route.unwrap();
         let token = SessionToken::new(&route.collection_uuid, route.shard_index, LOG_INDEX);
         let call = Call {
             index: calls.lock().len(),
@@ -313,21 +309,9 @@ impl NodeConnector for MockCluster {
         Ok(())
     }
 
-    async fn ping_for_cluster_id(&self, node: &Node) -> Result<String> {
-        self.delay_response(node).await;
-        if self.foreign_addresses.lock().contains(&&*node.grpc_address) {
-            return Ok(FOREIGN_CLUSTER_ID.into());
-        }
-        Ok(self.topology.lock().cluster_id.clone())
-    }
-
     async fn confirm_leadership(&self, node: &Node, _: ShardRoute) -> Result<bool> {
         self.delay_response(node).await;
         Ok(node.id == 1 && Instant::now() < self.majority_end_time)
-    }
-
-    fn has_scoped_write_ids(&self) -> bool {
-        self.has_scoped_write_ids
     }
 
     fn is_local(&self, node: &Node) -> bool {

@@ -43,17 +43,3 @@ async fn truncated_error_token_is_replaced_by_current_positions() {
     let positions = session.get_token().unwrap().positions;
     assert_eq!(positions, [(0, LOG_INDEX), (1, LOG_INDEX)].into());
 }
-
-#[tokio::test(start_paused = true)]
-async fn forwarded_write_that_applies_partly_keeps_its_token_and_unfinished_shards() {
-    let build_error = || Error {
-        unfinished_shard_indexes: vec![1],
-        ..Error::outcome_unknown("applied on 1 of 2").add_token(&SessionToken::new(UUID, 0, 77))
-    };
-    let mut cluster = MockCluster::new(2).script_writes(move |_| Err(build_error()));
-    cluster.has_scoped_write_ids = true;
-    let (_, session) = cluster.open_session();
-    let deletion = Operation::Delete((0..100).collect());
-    let result = session.write(deletion, Some(build_write_id())).await;
-    assert_eq!(result, Err(build_error()));
-}

@@ -124,24 +124,20 @@ impl ApiKeyCache {
 
     async fn verify_key(&self, key: &str, connector: Arc<GrpcConnector>) -> Result<VerifiedKey> {
         let verification_time = Instant::now();
-        let create_connector = |has_scoped_write_ids| {
-            Arc::new(KeyConnector {
-                connector: connector.clone(),
-                has_scoped_write_ids,
-                unreported_refusals: Mutex::default(),
-            })
-        };
-        let description = REQUEST_KEY.scope(create_connector(true), self.client.describe_api_key());
+        let key_connector = Arc::new(KeyConnector {
+            connector: connector.clone(),
+            unreported_refusals: Mutex::default(),
+        });
+        let description = REQUEST_KEY.scope(key_connector.clone(), self.client.describe_api_key());
         let scope = description.await.inspect_err(|error| {
             if error.code() == ErrorCode::Unauthenticated {
                 self.keys.lock().remove(key);
             }
         })?;
         let is_checked = scope.is_some();
-        let is_limited = (scope.as_ref()).is_some_and(|scope| !scope.tenants.is_empty());
         let verified_key = VerifiedKey {
             caller: Caller::for_proxy(scope.unwrap_or_default()),
-            connector: create_connector(is_limited),
+            connector: key_connector,
             is_checked,
             verification_time,
             refresh: None,

@@ -17,8 +17,6 @@ use tokio::time::Instant;
 /// How the requests of one API key reach the nodes.
 pub struct KeyConnector {
     pub connector: Arc<GrpcConnector>,
-    /// See [`NodeConnector::has_scoped_write_ids`].
-    pub has_scoped_write_ids: bool,
     /// While it is not empty, a task waits to send it.
     pub unreported_refusals: Mutex<Vec<RefusalDetail>>,
 }
@@ -89,9 +87,5 @@ impl NodeConnector for ProxyConnector {
             Err(error) if error.code() == ErrorCode::Unauthenticated => Ok(()),
             result => result,
         }
-    }
-
-    fn has_scoped_write_ids(&self) -> bool {
-        REQUEST_KEY.try_with(|key| key.has_scoped_write_ids) == Ok(true)
     }
 }

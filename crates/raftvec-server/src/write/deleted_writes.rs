@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::{ALLOCATED_ID_PREFIX, Error, Result, WriteRequest};
-use raftvec_client::scope_to_layout;
 
 use crate::{ClusterNode, ShardReplica};
 
@@ -27,7 +26,7 @@ pub async fn check_deleted_writes(
     let tenant = get_tenant(&request.target);
     let versions = sets.iter().flat_map(|set| set.list_layout_versions(tenant));
     for version in BTreeSet::from_iter(versions) {
-        let record_ids = scope_to_layout(write_id, version).list_record_ids(tenant);
+        let record_ids = write_id.scope_to_layout(version).list_record_ids(tenant);
         if (record_ids.iter()).any(|id| {
             sets.iter()
                 .any(|set| set.contains_id(id, write_id.sequence))

@@ -1,4 +1,4 @@
-//! Applies a large delete or payload edit in steps, each a log entry of a few milliseconds.
+//! Applies a large delete, replacement or payload edit in steps, each a log entry of a few milliseconds.
 //!
 //! The first entry commits the write: it is checked in full, and any leader finishes it. It takes
 //! effect with the last step. Until then the tenant's other writes are deferred, and its reads use
@@ -22,7 +22,9 @@ use super::{State, encode_result};
 use crate::placement::Scope;
 use crate::tenant::TenantTable;
 use crate::view::View;
-use crate::write_plan::{Dependencies, create_deferral, create_outdated_plan_error, decode_rows};
+use crate::write_plan::{
+    Dependencies, create_deferral, create_outdated_plan_error, decode_rows, encode_rows,
+};
 
 /// Deleting this many items takes a few milliseconds. All replicas must use equal values.
 pub(crate) const STEP_DELETED_COUNT: usize = 32_768;
@@ -31,7 +33,7 @@ pub(crate) const STEP_DELETED_COUNT: usize = 32_768;
 #[derive(Clone, PartialEq)]
 pub(crate) struct BulkWrite {
     pub action: Action,
-    /// [`WritePlan::matching_rows`].
+    /// [`WritePlan::matching_rows`], except those that a replacement has upserted.
     pub rows: Bytes,
     /// The earlier steps have finished this many of `rows`.
     pub finished_count: u64,
@@ -64,6 +66,12 @@ pub(crate) enum Action {
     },
     /// The part of a tenant's deletion that had not applied before a move.
     DeleteRemainder,
+    /// The first entry has upserted `upserted_count` items at `version`, and the steps delete the
+    /// other matches.
+    ReplaceItems {
+        upserted_count: u64,
+        version: u64,
+    },
 }
 
 /// The tenants that have a [`BulkWrite`], each with the view from before it. A replica lacks that
@@ -107,14 +115,15 @@ impl View {
 }
 
 impl State {
-    /// Starts a write whose plan is a bulk write or a refusal, and returns its affected count. Such
+    /// Starts a write whose plan is a bulk write or a refusal, and completes its `response`. Such
     /// a plan has decided everything, so it holds only if the tenant has not changed.
     pub(super) fn start_bulk_write(
         &mut self,
         tenant_name: &str,
         request: &WriteRequest,
         plan: &WritePlan,
-    ) -> Result<u64> {
+        response: WriteResponse,
+    ) -> Result<WriteResponse> {
         let operation = require_field("operation", request.operation.as_ref())?;
         let mut tenant = self.view.get_tenant(tenant_name).into_owned();
         self.view
@@ -130,7 +139,26 @@ impl State {
                 .map(|()| 0)
         })?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
+        let matching_rows = decode_rows(&plan.matching_rows)?;
+        // A copy, because a slice would keep the whole log entry in memory.
+        let mut rows = Bytes::copy_from_slice(&plan.matching_rows);
+        // Keeping other tenants' earlier views would chain them for as long as bulk writes overlap.
+        let earlier_view = Arc::new(View {
+            earlier_views: EarlierViews::new(),
+            ..self.view.clone()
+        });
         let action = match operation {
+            Operation::ConditionalUpsert(upsert) if operation.is_replacement() => {
+                let upserted_count =
+                    self.write_items(tenant_name, |writer| writer.upsert_items(&upsert.items))?;
+                tenant = self.view.get_tenant(tenant_name).into_owned();
+                let items = self.view.find_live_rows(&tenant, matching_rows.iter());
+                rows = encode_rows(items.map(|item| self.view.items.get_row_number(item))).into();
+                Action::ReplaceItems {
+                    upserted_count,
+                    version,
+                }
+            }
             Operation::DeleteByFilter(_) => Action::DeleteItems,
             Operation::DeleteTenant(deletion) if self.view.find_remainder(deletion).is_some() => {
                 Action::DeleteRemainder
@@ -152,12 +180,8 @@ impl State {
                 ));
             }
         };
-        let row_count = decode_rows(&plan.matching_rows)?.len();
-        // Keeping other tenants' earlier views would chain them for as long as bulk writes overlap.
-        let earlier_view = Arc::new(View {
-            earlier_views: EarlierViews::new(),
-            ..self.view.clone()
-        });
+        let row_count = decode_rows(&rows).unwrap_or_default().len();
+        let response = self.complete_response(response, &action, row_count);
         self.index_removals.earlier_views.push(earlier_view.clone());
         self.view
             .earlier_views
@@ -167,10 +191,9 @@ impl State {
             // The steps do not have the request, and this entry has committed the deletion.
             tenant.extension.is_deleted |= matches!(operation, Operation::DeleteTenant(deletion) if self.view.prevents_revival(deletion));
         }
-        // Copies, because a slice would keep the whole log entry in memory.
         tenant.extension.bulk_write = Some(BulkWrite {
             action,
-            rows: Bytes::copy_from_slice(&plan.matching_rows),
+            rows,
             finished_count: 0,
             write_id: (request.write_id.as_ref()).map(|id| {
                 let record_ids = self.list_record_ids(id, tenant_name);
@@ -178,7 +201,27 @@ impl State {
             }),
         });
         self.view.tenants.insert(tenant_name, tenant);
-        Ok(row_count)
+        Ok(response)
+    }
+
+    /// `row_count` is the number of rows in the steps of `action`.
+    fn complete_response(
+        &self,
+        mut response: WriteResponse,
+        action: &Action,
+        row_count: u64,
+    ) -> WriteResponse {
+        response.affected_count = row_count;
+        if let &Action::ReplaceItems {
+            upserted_count,
+            version,
+        } = action
+        {
+            response.affected_count += upserted_count;
+            // The token will have the position of the last step.
+            response.item_versions = [(self.view.config.shard_index, version)].into();
+        }
+        response
     }
 
     /// Does one step of the tenant's bulk write, if it has one.
@@ -230,12 +273,8 @@ impl State {
                 Action::EditPayloads { version, .. } => version,
                 _ => self.view.get_item_version(tenant_name),
             };
-            let response = WriteResponse {
-                affected_count: write.finished_count,
-                ..self
-                    .view
-                    .create_write_response(tenant_name, Scope::Items, version)
-            };
+            let response = (self.view).create_write_response(tenant_name, Scope::Items, version);
+            let response = self.complete_response(response, &write.action, write.finished_count);
             self.deduplication
                 .replace_result(client_id, *sequence, encode_result(Ok(response)));
         }

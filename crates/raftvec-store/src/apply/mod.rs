@@ -161,6 +161,7 @@ impl State {
             Admission::Duplicate(result) => Ok(result),
             Admission::New(client_id) => {
                 self.view.check_quarantine(request)?;
+                self.view.check_intact_results(write_id)?;
                 let result = match self.apply_write(request, plan) {
                     // A bulk write or a move delays the write, whose retry must be evaluated again.
                     Err(error) if error.is_deferred || error.code() == ErrorCode::Unavailable => {
@@ -267,8 +268,7 @@ impl State {
             self.view
                 .create_write_response(tenant, scope, self.view.get_item_version(tenant));
         if let Some(plan) = plan.filter(|plan| plan.is_bulk || plan.refusal.is_some()) {
-            response.affected_count = self.start_bulk_write(tenant, request, plan)?;
-            return Ok(response);
+            return self.start_bulk_write(tenant, request, plan, response);
         }
         response.affected_count = match operation {
             Operation::Upsert(upsert) => {

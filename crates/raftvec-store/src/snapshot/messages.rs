@@ -243,7 +243,7 @@ pub(super) struct Declaration {
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct BulkWrite {
-    #[prost(oneof = "BulkAction", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "BulkAction", tags = "1, 2, 3, 4, 9")]
     pub action: Option<BulkAction>,
     #[prost(bytes = "bytes", tag = "5")]
     pub rows: Bytes,
@@ -265,6 +265,16 @@ pub(super) enum BulkAction {
     EditPayloads(BulkEdit),
     #[prost(message, tag = "4")]
     DeleteRemainder(()),
+    #[prost(message, tag = "9")]
+    ReplaceItems(BulkReplacement),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct BulkReplacement {
+    #[prost(uint64, tag = "1")]
+    pub upserted_count: u64,
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -73,6 +73,13 @@ fn encode_bulk_write(write: BulkWrite) -> Box<messages::BulkWrite> {
                 BulkAction::EditPayloads(messages::BulkEdit { edit, version })
             }
             BulkWriteAction::DeleteRemainder => BulkAction::DeleteRemainder(()),
+            BulkWriteAction::ReplaceItems {
+                upserted_count,
+                version,
+            } => BulkAction::ReplaceItems(messages::BulkReplacement {
+                upserted_count,
+                version,
+            }),
         }),
         rows: write.rows,
         finished_count: write.finished_count,
@@ -90,6 +97,10 @@ fn decode_bulk_write(write: messages::BulkWrite) -> ParseResult<BulkWrite> {
                 BulkWriteAction::EditPayloads { edit, version }
             }
             BulkAction::DeleteRemainder(()) => BulkWriteAction::DeleteRemainder,
+            BulkAction::ReplaceItems(replacement) => BulkWriteAction::ReplaceItems {
+                upserted_count: replacement.upserted_count,
+                version: replacement.version,
+            },
         },
         rows: write.rows,
         finished_count: write.finished_count,

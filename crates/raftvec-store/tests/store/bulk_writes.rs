@@ -134,6 +134,40 @@ fn large_deletes_are_invisible_until_their_last_step_and_survive_restarts() {
     assert_eq!(replica.count_items(None), Ok(0));
 }
 
+fn replace_matches(filter: Filter, items: impl IntoIterator<Item = Item>) -> Write {
+    Write::ConditionalUpsert(ConditionalUpsert {
+        items: Vec::from_iter(items),
+        delete_filter: Some(filter),
+        ..ConditionalUpsert::default()
+    })
+}
+
+#[test]
+fn large_replacement_is_invisible_until_its_last_step_and_survives_restarts() {
+    // Item 1 does not match, 33,999 does, and 34,000 is new. The reads ask for all three.
+    let items = [1, 33_999, 34_000].map(|id| create_item(id, 50_000 + id, &["v1"]));
+    let replacement = replace_matches(Filter::range("seed", 5.0..), items);
+    let mut replica = check_bulk_write(34_000, replacement.clone(), 33_997, 2);
+    assert_eq!(replica.list_ids(), [0, 1, 2, 3, 4, 33_999, 34_000]);
+    let query = create_query(create_vector("v1", 84_000));
+    assert_eq!(replica.query_ids(query)[0], 34_000);
+    let retry = replica.try_write_with_id(replacement, create_write_id());
+    let version = replica.get_items([34_000]).unwrap()[0].version;
+    assert_eq!(retry.unwrap().item_versions, [(0, version)].into());
+}
+
+#[test]
+fn large_replacement_with_an_invalid_item_changes_nothing() {
+    let mut replica = create_replica(34_000);
+    let items = [create_item(0, 1, &["v1"]), create_item(1, 1, &["absent"])];
+    let request = replica.create_request(replace_matches(Filter::and([]), items), None);
+    let (plan, digest) = (replica.plan_write(&request, None), replica.get_digest());
+    assert!(plan.is_bulk);
+    replica.apply_plan(&request, &plan).unwrap_err();
+    assert!(!replica.shard.has_bulk_write(TENANT));
+    assert_eq!(replica.get_digest(), digest);
+}
+
 #[test]
 fn entry_tests_few_rows_written_since_its_plan_and_defers_to_the_leader_for_many() {
     let mut replica = create_replica(100);

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
+use raftvec_api::sharding::get_item_shard;
 use serde_json::{Value, json};
 
 use crate::api::*;
@@ -100,48 +101,59 @@ async fn replacement_reaches_every_shard_of_a_split_tenant_once() {
     );
 }
 
-#[tokio::test]
-async fn replacement_of_too_many_items_changes_nothing() {
-    let api = start_with_tenants().await;
-    let ids = Vec::from_iter(0..33_000);
-    let batch = json!({"ids": ids, "vectors": vec![[1, 0]; ids.len()], "payloads": vec![json!({"article": 1}); ids.len()]});
-    api.call(
-        "PUT /collections/c/points",
-        json!({"batch": batch, "shard_key": "acme"}),
-    )
-    .await;
-    api.send(BATCH, build_replacement(1, 1))
-        .await
-        .assert_error(400, &["33000 items", "32768"]);
-    let count = api.call(
-        "POST /collections/c/points/count",
-        json!({"shard_key": "acme"}),
-    );
-    assert_eq!(count.await["count"], ids.len());
+async fn upsert_passages(api: &Api, ids: impl Iterator<Item = u64>) {
+    let ids = Vec::from_iter(ids);
+    let payloads = vec![json!({"article": 1, "revision": 0}); ids.len()];
+    let batch = json!({"ids": ids, "vectors": vec![[1, 0]; ids.len()], "payloads": payloads});
+    let body = json!({"batch": batch, "shard_key": "acme"});
+    api.call("PUT /collections/c/points", body).await;
 }
 
 #[tokio::test]
-async fn replacement_of_too_many_items_on_one_shard_changes_no_other() {
+async fn replacement_of_many_items_is_atomic() {
+    let api = start_with_tenants().await;
+    upsert_passages(&api, 0..33_000).await;
+    let is_finished = Cell::new(false);
+    let replace_passages = async {
+        let result = api.call(BATCH, build_replacement(1, 1)).await;
+        is_finished.set(true);
+        assert_eq!(result[1]["affected_count"], 33_000);
+    };
+    let check_counts = async {
+        while !is_finished.get() {
+            let body = json!({"shard_key": "acme"});
+            let result = api.call("POST /collections/c/points/count", body).await;
+            assert!(
+                matches!(result["count"].as_u64(), Some(33_000 | 21)),
+                "{result}"
+            );
+        }
+    };
+    tokio::join!(replace_passages, check_counts);
+    assert_eq!(read_revision(&api, 1).await, 1);
+}
+
+#[tokio::test]
+async fn replacement_of_many_items_on_one_shard_applies_once_on_all() {
     let api = start_with_tenants().await;
     let creation = json!({"shard_key": "acme", "shards_number": 2});
     api.call("PUT /collections/c/shards", creation).await;
-    // The shards get unequal halves, so exactly one of them has more than 32,768.
-    for start_id in [0, 32_768] {
-        let ids = Vec::from_iter(start_id..start_id + 32_768);
-        let batch = json!({"ids": ids, "vectors": vec![[1, 0]; ids.len()], "payloads": vec![json!({"article": 1}); ids.len()]});
-        let body = json!({"batch": batch, "shard_key": "acme"});
-        api.call("PUT /collections/c/points", body).await;
-    }
-    for node_index in 0..2 {
+    let list_ids = |shard_index| {
+        (10_000_u64..).filter(move |&id| get_item_shard(&id.into(), &[0, 1]) == shard_index)
+    };
+    // The delete on the first shard is too large for one log entry.
+    upsert_passages(&api, list_ids(0).take(32_769)).await;
+    upsert_passages(&api, list_ids(1).take(10)).await;
+    let send_keyed = async |node_index| {
         let request = api.build_request(node_index, BATCH, build_replacement(1, 1));
-        (send_request(request.header("idempotency-key", "1")).await).assert_error(400, &["32768"]);
-    }
-    (api.send(BATCH, build_replacement(1, 1)).await).assert_error(400, &["32768"]);
-    let count = api.call(
-        "POST /collections/c/points/count",
-        json!({"shard_key": "acme"}),
-    );
-    assert_eq!(count.await["count"], 65_536);
+        (send_request(request.header("idempotency-key", "1")).await).get_result()
+    };
+    let result = send_keyed(0).await;
+    assert_eq!(read_revision(&api, 1).await, 1);
+
+    api.call(BATCH, build_replacement(1, 2)).await;
+    assert_eq!(send_keyed(1).await, result);
+    assert_eq!(read_revision(&api, 1).await, 2);
 }
 
 #[tokio::test]

@@ -469,3 +469,35 @@ async fn wiped_shard_regains_the_generations_and_accepts_a_move() {
     move_tenant(&fixture, &name, 2).await;
     assert_eq!(list_items(&session).await.unwrap(), expected_items);
 }
+
+#[tokio::test]
+async fn retry_of_a_superseded_change_does_not_apply_on_an_overridden_shard() {
+    let mut fixture = start_fixture().await;
+    let activate_with_key = async |session: &Session, key: u8| {
+        let operation = write_request::Operation::ChangeGeneration(GenerationChange {
+            kind: Some(Activate("v2".into())),
+            ..GenerationChange::default()
+        });
+        let write_id = WriteId {
+            client_id: vec![key; 16].into(),
+            ..WriteId::default()
+        };
+        session.write(operation, Some(write_id)).await.unwrap();
+    };
+    let session = fixture.open_new_session();
+    retry_until_ok(|| session.change_generation(Add(build_generation("v2")))).await;
+    activate_with_key(&session, 1).await;
+    retry_until_ok(|| session.change_generation(Deactivate("v2".into()))).await;
+    let node_index = find_node_index(&fixture, 1).await;
+    roll_back_shard(&mut fixture, (node_index, None)).await;
+
+    let session = fixture.open_new_session();
+    let tenant = session.with_tenant(list_tenant_names(1).next().unwrap());
+    activate_with_key(&session, 1).await;
+    tenant.upsert(build_items(0..1, 0, &["v1"])).await.unwrap();
+    tenant.delete(vec![0.into()]).await.unwrap();
+
+    activate_with_key(&session, 2).await;
+    let result = tenant.upsert(build_items(0..1, 0, &["v1"])).await;
+    assert!(result.unwrap_err().message.contains("v2"));
+}

@@ -6,14 +6,19 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use raftvec_api::sharding::get_initial_layout;
 use raftvec_api::write_request::Operation as WriteOperation;
-use raftvec_api::{Error, Result, WriteResponse};
+use raftvec_api::{Error, Result, WriteId, WriteResponse};
 
 use crate::read::all_tenants::has_missed_move;
 use crate::read::merge::merge_write_results;
 use crate::write::preconditions::check_change_for_all_tenants;
-use crate::write::schema::schema_agreement::check_agreement;
-use crate::write::write_id::scope_to_layout;
+use crate::write::schema::schema_agreement::{Setting, check_agreement, is_superseded};
 use crate::write::{PartResults, Writer};
+
+fn may_have_lost_result((_, result): &(u32, Result<WriteResponse>)) -> bool {
+    result
+        .as_ref()
+        .is_err_and(|error| error.may_have_lost_result)
+}
 
 impl Writer<'_> {
     /// `operation` must be idempotent.
@@ -22,16 +27,34 @@ impl Writer<'_> {
         operation: &WriteOperation,
     ) -> Result<WriteResponse> {
         let required_generations = check_change_for_all_tenants(self.route, operation).await?;
-        let mut write_id = self.caller_write_id.cloned();
+        // The other changes concern names, which are never reused, so a repetition has no effect.
+        let mut write_id = self.caller_write_id.map(|write_id| WriteId {
+            requires_intact_results: Setting::from_operation(operation).is_some(),
+            ..write_id.clone()
+        });
         let mut earlier_results = Vec::new();
         loop {
             let writer = Writer {
                 caller_write_id: write_id.as_ref(),
                 ..*self
             };
-            let results = writer
+            let mut results = writer
                 .write_shards_with_schema(operation, &required_generations)
                 .await;
+            if let Some(write_id) = write_id.as_mut().filter(|id| id.requires_intact_results)
+                && results.iter().any(may_have_lost_result)
+            {
+                let is_superseded = self.resolve_lost_results(operation, &mut results).await;
+                earlier_results.extend(results);
+                if is_superseded != Some(false) {
+                    let mut response = merge_write_results(earlier_results)?;
+                    let token = response.token.get_or_insert_default();
+                    token.merge(&self.route.described_token.lock());
+                    return Ok(response);
+                }
+                write_id.requires_intact_results = false;
+                continue;
+            }
             let tokens = (results.iter())
                 .map(|(index, result)| (*index, result.as_ref().ok().map(|part| &part.token)));
             let is_final = !has_missed_move(self.route, tokens);
@@ -41,8 +64,35 @@ impl Writer<'_> {
                 check_agreement(self.route, operation, &response).await?;
                 return Ok(response);
             }
-            write_id = write_id.map(|write_id| scope_to_layout(&write_id, u64::MAX));
+            write_id = write_id.map(|write_id| write_id.scope_to_layout(u64::MAX));
         }
+    }
+
+    /// Decides for the shards that `force-rejoin` has overridden. Such a shard has regained the
+    /// schema of the others but not their results, so a retry would undo a later change on it alone.
+    ///
+    /// Returns whether a later change has superseded `operation` on all shards, and removes their
+    /// refusals from `results`. If a failure leaves that unknown, they get its error instead.
+    async fn resolve_lost_results(
+        &self,
+        operation: &WriteOperation,
+        results: &mut PartResults,
+    ) -> Option<bool> {
+        let lost_results =
+            Vec::from_iter(results.extract_if(.., |part| may_have_lost_result(part)));
+        let verdict = match results.iter().find_map(|(_, result)| result.as_ref().err()) {
+            Some(error) => Err(error.clone()),
+            None if results.is_empty() => Ok(false),
+            None => is_superseded(self.route, operation).await,
+        };
+        if let Err(error) = &verdict {
+            results.extend(
+                lost_results
+                    .iter()
+                    .map(|(index, _)| (*index, Err(error.clone()))),
+            );
+        }
+        verdict.ok()
     }
 
     /// Writes to the initial shards, and then to the added shards that the responses name. Every

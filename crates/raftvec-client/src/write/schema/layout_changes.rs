@@ -12,7 +12,6 @@ use crate::read::merge::merge_descriptions;
 use crate::read::{describe_each_shard, describe_shards};
 use crate::routing::Route;
 use crate::write::Writer;
-use crate::write::write_id::scope_to_layout;
 
 /// Returns the version of the route's layout if none of its shards has the explicit tenant.
 async fn find_deleted_layout_version(route: &Route<'_>) -> Result<Option<u64>> {
@@ -57,7 +56,7 @@ impl Writer<'_> {
     /// The id must not depend on whether the router has learned the layout, and must differ from
     /// that of a creation which follows a declaration in the same HTTP request.
     async fn write_home_shard(&self, operation: &Operation) -> Result<WriteResponse> {
-        let write_id = (self.caller_write_id).map(|write_id| scope_to_layout(write_id, u64::MAX));
+        let write_id = (self.caller_write_id).map(|write_id| write_id.scope_to_layout(u64::MAX));
         let writer = Writer {
             route: &self.route.with_layout(TenantLayout::default()),
             caller_write_id: write_id.as_ref(),

@@ -122,14 +122,14 @@ impl Writer<'_> {
 
 /// A part of the schema that opposite changes overwrite, in an order that may differ by shard.
 #[derive(Clone, Copy)]
-enum Setting<'a> {
+pub(super) enum Setting<'a> {
     Activation(&'a str),
     PayloadIndex(&'a str),
     TenantPolicy,
 }
 
 impl<'a> Setting<'a> {
-    fn from_operation(operation: &'a Operation) -> Option<Self> {
+    pub fn from_operation(operation: &'a Operation) -> Option<Self> {
         use payload_index_change::Kind::{Create, Drop};
         match operation {
             Operation::SetTenantPolicy(_) => Some(Self::TenantPolicy),
@@ -158,6 +158,30 @@ impl<'a> Setting<'a> {
             Self::TenantPolicy => parts[0].has_explicit_tenants != parts[1].has_explicit_tenants,
         }
     }
+}
+
+/// Returns whether the shard of `part` has another value of a setting than `operation` gives it.
+fn has_other_value(part: &Description, operation: &Operation) -> bool {
+    use payload_index_change::Kind::{Create, Drop};
+    match operation {
+        Operation::SetTenantPolicy(policy) => part.has_explicit_tenants != policy.is_explicit,
+        Operation::ChangePayloadIndex(change) => match &change.kind {
+            Some(Create(spec)) => !part.payload_indexes.contains(spec),
+            Some(Drop(key)) => part.payload_indexes.iter().any(|spec| spec.key == *key),
+            None => false,
+        },
+        _ => match get_generation_change(operation) {
+            Some(Kind::Activate(name)) => part.default_activations.get(name) == Some(&false),
+            Some(Kind::Deactivate(name)) => part.default_activations.get(name) == Some(&true),
+            _ => false,
+        },
+    }
+}
+
+/// Returns whether no shard has the value that `operation`, which some have applied, gives a setting.
+pub(super) async fn is_superseded(route: &Route<'_>, operation: &Operation) -> Result<bool> {
+    let parts = describe_all_tenants(route, Describe::default()).await?;
+    Ok((parts.iter()).all(|part| part.lacks_schema || has_other_value(part, operation)))
 }
 
 /// Fails with `OUTCOME_UNKNOWN` unless the shards agree on the setting that `operation` has changed

@@ -226,11 +226,11 @@ impl NodeConnector for Connector {
         Err(Error::unavailable("the simulation has no Admin service"))
     }
 
-    async fn ping_for_cluster_id(&self, node: &Node) -> Result<String> {
+    async fn ping(&self, node: &Node) -> Result<()> {
         if node.id > 0 {
             self.wait_until_running(node).await;
         }
         sleep(TICK).await;
-        Ok(self.cluster.topology.cluster_id.clone())
+        Ok(())
     }
 }

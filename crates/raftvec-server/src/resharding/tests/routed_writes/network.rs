@@ -116,7 +116,7 @@ impl NodeConnector for TestNetwork {
         Err(Error::unavailable("the test has no Admin service"))
     }
 
-    async fn ping_for_cluster_id(&self, _: &Node) -> Result<String> {
-        Ok("cluster".into())
+    async fn ping(&self, _: &Node) -> Result<()> {
+        Ok(())
     }
 }
