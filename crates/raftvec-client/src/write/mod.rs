@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::attempts::outcome::call_shard;
 use crate::attempts::selection::Destination;
+use crate::replicas::batching::Dispatch;
 use crate::replicas::replica::RequestClass;
 use crate::routing::{Route, ShardState};
 use crate::write::preconditions::check_preconditions;
@@ -28,13 +29,29 @@ use crate::write::preconditions::check_preconditions;
 /// Longer than an election, after which the followers no longer name a leader that has failed.
 const RELAY_DELAY: Duration = Duration::from_secs(2);
 
-fn find_unreachable_leader(shard: &ShardState) -> Option<u64> {
-    let node_id = (*shard.leader_node_id.lock())?;
+/// Returns the leader to which the follower of `dispatch` should pass a write that began at `start_time`.
+fn find_unreachable_leader(
+    route: &Route<'_>,
+    shard: &ShardState,
+    dispatch: &Dispatch,
+    start_time: Instant,
+) -> Option<u64> {
+    let node_id =
+        (*shard.leader_node_id.lock()).filter(|id| *id != dispatch.replica.get_node_id())?;
     let replicas = shard.replicas.load();
     let leader = replicas
         .iter()
         .find(|replica| replica.get_node_id() == node_id)?;
-    (!leader.host.has_responded_recently()).then_some(node_id)
+    if leader.host.has_responded_recently() {
+        return None;
+    }
+    // The delay counts from the start of the silence, so later writes need not wait again.
+    let silence_start_time = leader.host.health.silence_start_time.get();
+    if silence_start_time.is_none() {
+        route.topology.monitor_in_background(&leader.host);
+    }
+    let start_time = silence_start_time.map_or(start_time, |time| time.min(start_time));
+    (start_time.elapsed() >= RELAY_DELAY).then_some(node_id)
 }
 
 /// The result of each part of a write, with its shard index.
@@ -235,9 +252,9 @@ impl Writer<'_> {
                 let mut target = self.route.build_target(shard.index);
                 if let Some(route) = &mut target.route
                     && self.node_id.is_none()
-                    && start_time.elapsed() >= RELAY_DELAY
                 {
-                    route.unreachable_leader_node_id = find_unreachable_leader(shard);
+                    route.unreachable_leader_node_id =
+                        find_unreachable_leader(self.route, shard, &dispatch, start_time);
                 }
                 let request = WriteRequest {
                     target: Some(target),

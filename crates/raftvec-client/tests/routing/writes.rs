@@ -427,3 +427,31 @@ async fn refused_write_waits_for_a_hedge_that_takes_seconds() {
     assert_eq!(result, Err(ErrorCode::MemoryFull));
     assert!(cluster.writes.lock().len() > 1, "no hedge was sent");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_writes_wait_before_a_follower_passes_them_to_an_unreachable_leader() {
+    let (cluster, session) = MockCluster::new(1)
+        .script_writes(
+            |call| match (call.node_id, call.route.unreachable_leader_node_id) {
+                (1, _) | (_, Some(1)) => Ok(()),
+                _ => refuse_as_follower(Some(1)),
+            },
+        )
+        .open_session();
+    let session = session.with_timeout(Duration::from_millis(1_500));
+    assert_eq!(delete_item(&session).await, Ok(()));
+    cluster.silent_node_ids.lock().push(1);
+    let start_time = Instant::now();
+    while delete_item(&session).await.is_err() {
+        assert!(start_time.elapsed() < Duration::from_secs(5));
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(2));
+    for _ in 0..20 {
+        assert_eq!(delete_item(&session).await, Ok(()));
+    }
+
+    cluster.silent_node_ids.lock().clear();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(delete_item(&session).await, Ok(()));
+    assert_eq!(cluster.writes.lock().last().unwrap().node_id, 1);
+}
