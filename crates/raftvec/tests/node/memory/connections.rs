@@ -304,3 +304,21 @@ async fn incomplete_headers_stay_within_the_resource_limit() -> Result<()> {
     }
     Ok(())
 }
+
+/// A known issue: the node cannot tell which connections hold its memory, and closes all.
+/// See journal/1860-connection-eviction.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the other client's connection was closed")]
+async fn incomplete_headers_close_no_connection_of_another_client() {
+    let (cluster, _session) = start_limited_node().await.unwrap();
+    let address = cluster.nodes[0].http_address;
+    let mut ordinary_connection = TcpStream::connect(address).await.unwrap();
+    send_query(&mut ordinary_connection, 100).await.unwrap();
+    let input = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(400_000)).into_bytes();
+    let send_input = async |connection: &mut TcpStream| connection.write_all(&input).await;
+    let connections = connect_and_send(address, GUARANTEED_CONNECTION_COUNT, send_input).await;
+    let mut connections = connections.unwrap();
+    _ = timeout(TIMEOUT / 4, connections[0].read_to_end(&mut Vec::new())).await;
+    let result = send_query(&mut ordinary_connection, 100).await;
+    result.expect("the other client's connection was closed");
+}
