@@ -35,6 +35,7 @@ struct MeterState {
     totals: ReadTotals,
     load: ReadLoad,
     resident_bytes: u64,
+    backfill_bytes: u64,
     sizes: SizeMeter,
     /// The replica's totals when `tenant_totals` were listed.
     totals_at_tenant_sample: ReadTotals,
@@ -58,8 +59,18 @@ impl LoadMeter {
         self.0.lock().resident_bytes
     }
 
-    pub(crate) fn set_resident_bytes(&self, resident_bytes: u64) {
-        self.0.lock().resident_bytes = resident_bytes;
+    pub(crate) fn get_backfill_bytes(&self) -> u64 {
+        self.0.lock().backfill_bytes
+    }
+
+    pub(crate) fn sample_memory(&self, machine: &impl ShardMachine, is_serving: bool) {
+        let byte_counts = [
+            machine.measure_resident_bytes(),
+            machine.estimate_backfill_bytes(),
+        ];
+        let mut state = self.0.lock();
+        [state.resident_bytes, state.backfill_bytes] =
+            byte_counts.map(|byte_count| u64::from(is_serving) * byte_count);
     }
 
     pub(crate) fn get_table_summary(&self) -> Option<TableSummary> {

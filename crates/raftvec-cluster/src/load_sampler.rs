@@ -33,9 +33,7 @@ pub(crate) async fn run_load_meters<S: ShardMachine>(member: &Member<S>) -> Infa
         let elapsed = std::mem::replace(&mut tenant_sample_time, Instant::now()).elapsed();
         for shard in member.view.load().list_shards() {
             shard.load_meter.sample_tenants(&*shard.machine, elapsed);
-            let is_serving = shard.replica.is_serving();
-            let resident_bytes = u64::from(is_serving) * shard.machine.measure_resident_bytes();
-            shard.load_meter.set_resident_bytes(resident_bytes);
+            (shard.load_meter).sample_memory(&*shard.machine, shard.replica.is_serving());
         }
     }
 }

@@ -22,6 +22,16 @@ pub trait ShardMachine: StateMachine {
     /// Returns the size of the data that must be in memory, which excludes caches.
     fn measure_resident_bytes(&self) -> u64;
 
+    /// Estimates how much that size grows when all backfills finish.
+    fn estimate_backfill_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Returns whether this replica, as the leader, is taking part in a tenant's move.
+    fn has_tenant_move(&self) -> bool {
+        false
+    }
+
     /// Returns the totals of all reads since the replica was opened, in constant time.
     fn get_read_totals(&self) -> ReadTotals;
 

@@ -16,6 +16,8 @@ use crate::{ShardMachine, ShardReplica};
 /// Enough for replicas that report at different times to have a log index in common.
 const REPORTED_DIGEST_COUNT: usize = 16;
 const MEBIBYTE: u64 = 1 << 20;
+/// Above this share of its growth limit a node is low on memory. Cached vectors leave well below it.
+const LOW_MEMORY_PERCENT: u64 = 90;
 /// Capacities are rounded down to this, because each change of a report causes a heartbeat.
 const CAPACITY_UNIT_MIB: u64 = 64;
 
@@ -81,6 +83,8 @@ impl<S: ShardMachine> Member<S> {
                 max_cluster_version: api::MAX_CLUSTER_VERSION,
                 core_count: self.context.config.core_count,
                 is_memory_full: memory.is_full,
+                is_memory_low: memory.used_bytes
+                    > memory.growth_limit_bytes / 100 * LOW_MEMORY_PERCENT,
                 lacks_join_address: self.context.lacks_join_address(),
                 may_lack_join_address: self.context.may_lack_join_address(),
                 available_replica_count: Some(count_available_replicas(&memory)),
@@ -142,7 +146,7 @@ fn round_capacity(byte_count: u64) -> u64 {
     byte_count / (CAPACITY_UNIT_MIB * MEBIBYTE) * CAPACITY_UNIT_MIB
 }
 
-fn create_replica_extension<S>(
+fn create_replica_extension<S: ShardMachine>(
     shard: &ShardReplica<S>,
     read_replica_ids: Vec<u64>,
 ) -> ReplicaExtension {
@@ -153,6 +157,8 @@ fn create_replica_extension<S>(
         resident_mib: Some(shard.load_meter.get_resident_bytes() / MEBIBYTE).filter(|&mib| mib > 0),
         read_replica_ids,
         tables: shard.load_meter.get_table_summary(),
+        has_tenant_move: shard.machine.has_tenant_move(),
+        backfill_mib: shard.load_meter.get_backfill_bytes() / MEBIBYTE,
     }
 }
 

@@ -100,6 +100,11 @@ impl Coordinator {
         )
     }
 
+    /// Returns the index of the tenant's home shard.
+    pub fn get_home_shard(&self) -> u32 {
+        self.home_shard
+    }
+
     /// Returns the action whose results [`Self::advance`] takes.
     pub fn get_action(&self) -> Action {
         let home = vec![self.home_shard];

@@ -27,6 +27,9 @@ pub use self::stored::StoredPlacement;
 
 /// A move fails after this many aborted attempts.
 const MAX_ATTEMPT_COUNT: u32 = 5;
+/// An attempt that is aborted for this reason does not count as a failure. Earlier releases count it,
+/// so it may be sent only from cluster version 4.
+pub const COORDINATOR_LOSS_REASON: &str = "the node that coordinated the attempt stopped";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 enum Phase {
@@ -114,6 +117,12 @@ impl Placement {
     /// Returns whether an attempt delays the tenant's writes.
     pub fn is_frozen(&self) -> bool {
         matches!(self.phase, Phase::Frozen | Phase::Switched)
+    }
+
+    /// Returns whether this shard has frozen for the attempt with `layout_version`, or has ended it.
+    pub fn has_ended_copy(&self, layout_version: u64) -> bool {
+        self.attempt_version > layout_version
+            || (self.attempt_version == layout_version && self.phase != Phase::Staged)
     }
 
     /// Lists every shard that this state refers to, possibly more than once.
@@ -271,6 +280,9 @@ impl Placement {
             tenant_move.cutover = None;
             match tenant_move.state() {
                 TenantMoveState::Committed => tenant_move.set_state(TenantMoveState::Finished),
+                TenantMoveState::Aborted if tenant_move.error == COORDINATOR_LOSS_REASON => {
+                    tenant_move.set_state(TenantMoveState::Pending);
+                }
                 TenantMoveState::Aborted => {
                     tenant_move.failed_attempt_count += 1;
                     tenant_move.set_state(match tenant_move.failed_attempt_count {

@@ -66,6 +66,8 @@ pub struct PreparedWrite {
     /// The size of the rows that a payload edit or a vector update copies. A sparse section counts
     /// twice, because its postings can be larger than it.
     pub copied_bytes: u64,
+    /// The number of stored items that the write selects.
+    pub match_count: u64,
 }
 
 /// The items that an operation depends on.
@@ -217,6 +219,7 @@ impl View {
         let mut prepared = PreparedWrite {
             plan: self.create_plan(tenant, &matches),
             copied_bytes: 0,
+            match_count: matches.len() as u64,
         };
         match operation {
             Operation::DeleteByFilter(_) | Operation::DeleteTenant(_) => {

@@ -10,7 +10,8 @@ use uuid::Uuid;
 
 use crate::catalog::CatalogState;
 use crate::planner::{
-    HEARTBEAT_TIMEOUT, LoadHistory, NodeObservation, NodeReport, Observations, SETTLING_TIME,
+    HEARTBEAT_TIMEOUT, LOW_MEMORY_DELAY, LoadHistory, NodeObservation, NodeReport, Observations,
+    SETTLING_TIME,
 };
 use crate::protocol::Heartbeat;
 
@@ -22,6 +23,9 @@ struct TrackedNode {
     last_heartbeat_at: Instant,
     live_since: Instant,
     last_full_at: Option<Instant>,
+    low_memory_since: Option<Instant>,
+    /// The last heartbeat at which the memory had been low for [`LOW_MEMORY_DELAY`].
+    last_low_memory_at: Option<Instant>,
     process_id: Option<Uuid>,
     report: Option<Arc<NodeReport>>,
 }
@@ -32,6 +36,8 @@ impl TrackedNode {
             last_heartbeat_at: now,
             live_since: now,
             last_full_at: None,
+            low_memory_since: None,
+            last_low_memory_at: None,
             process_id: None,
             report: None,
         }
@@ -64,6 +70,11 @@ impl HeartbeatTracker {
         if heartbeat.report.is_full() {
             node.last_full_at = Some(now);
         }
+        node.low_memory_since = (heartbeat.report.extension.is_memory_low)
+            .then(|| node.low_memory_since.unwrap_or(now));
+        if (node.low_memory_since).is_some_and(|since| now - since >= LOW_MEMORY_DELAY) {
+            node.last_low_memory_at = Some(now);
+        }
         node.last_heartbeat_at = now;
         node.process_id = Some(heartbeat.process_id);
         node.report = Some(Arc::new(heartbeat.report));
@@ -89,6 +100,8 @@ impl HeartbeatTracker {
                 heartbeat_age: now - node.last_heartbeat_at,
                 uptime: node.last_heartbeat_at - node.live_since,
                 time_since_full: node.last_full_at.map(|full_at| now - full_at),
+                time_since_low_memory: (node.last_low_memory_at)
+                    .map(|low_at| node.last_heartbeat_at - low_at),
                 report: node.report.clone(),
             };
             (node_id, observation)
@@ -125,5 +138,48 @@ impl HeartbeatTracker {
             .collect();
         Arc::make_mut(&mut self.load).add_reports(state, elapsed, &reports);
         self.load_updated_at = Some(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::NodeRecord;
+    use crate::planner::plan_cluster;
+
+    #[tokio::test(start_paused = true)]
+    async fn memory_counts_as_low_only_after_a_delay() {
+        let state =
+            plan_cluster([NodeRecord::default()], raftvec_api::MAX_CLUSTER_VERSION).unwrap();
+        let mut tracker = HeartbeatTracker::default();
+        // The reported flag, and whether the memory is low and was low recently.
+        for (is_memory_low, duration_s, expected) in [
+            (true, 3, [false, false]),
+            (false, 1, [false, false]),
+            (true, 3, [false, false]),
+            (true, 2, [true, true]),
+            (false, 599, [false, true]),
+            (false, 1, [false, false]),
+        ] {
+            for _ in 0..duration_s {
+                let mut report = NodeReport::default();
+                report.extension.is_memory_low = is_memory_low;
+                tracker.record_heartbeat(Heartbeat {
+                    node_id: 1,
+                    process_id: Uuid::nil(),
+                    catalog_version: 0,
+                    report,
+                });
+                tokio::time::advance(Duration::from_secs(1)).await;
+                let nodes = tracker.observe_nodes(&state);
+                assert_eq!(
+                    [
+                        nodes.is_low_on_memory(1),
+                        nodes.was_low_on_memory_recently(1)
+                    ],
+                    expected
+                );
+            }
+        }
     }
 }

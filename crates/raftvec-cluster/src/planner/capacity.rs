@@ -20,6 +20,10 @@ const DISK_PERCENT: u64 = 200;
 /// An optional replica leaves the rest of the memory for growth.
 const OPTIONAL_MEMORY_PERCENT: u64 = 85;
 
+/// It also leaves room for the backfills, up to each replica's memory divided by this. A whole backfill
+/// takes hours, and reserving it would cost the busiest shards their read replicas meanwhile.
+const BACKFILL_DIVISOR: u64 = 8;
+
 /// Why a node would receive a replica.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Purpose {
@@ -33,6 +37,8 @@ pub(super) enum Purpose {
 struct Reservation {
     voter_memory_mib: u64,
     read_replica_memory_mib: u64,
+    /// For the growth of both kinds of replica.
+    backfill_mib: u64,
     /// The size of the replicas that are being copied to the node.
     incoming_mib: u64,
 }
@@ -68,8 +74,10 @@ impl<'a> CapacityTable<'a> {
                 table.estimate_memory_mib(group),
                 observations.get_size_mib(group),
             );
+            let backfill_mib = table.estimate_backfill_mib(group);
             for node_id in group.list_members() {
                 let reservation = table.reservations.entry(node_id).or_default();
+                reservation.backfill_mib += backfill_mib;
                 if group.list_possible_voters().any(|voter| voter == node_id) {
                     reservation.voter_memory_mib += memory_mib;
                 } else {
@@ -88,27 +96,30 @@ impl<'a> CapacityTable<'a> {
             self.release_read_replica(group, target);
         }
         let memory_mib = self.estimate_memory_mib(group);
-        self.reserve_disk(group, target).voter_memory_mib += memory_mib;
+        self.reserve_copy(group, target).voter_memory_mib += memory_mib;
     }
 
     pub fn reserve_read_replica(&mut self, group: &Group, target: NodeId) {
         let memory_mib = self.estimate_memory_mib(group);
-        self.reserve_disk(group, target).read_replica_memory_mib += memory_mib;
+        self.reserve_copy(group, target).read_replica_memory_mib += memory_mib;
     }
 
     pub fn release_read_replica(&mut self, group: &Group, node_id: NodeId) {
-        let memory_mib = self.estimate_memory_mib(group);
-        let reserved_mib = &mut self
-            .reservations
-            .entry(node_id)
-            .or_default()
-            .read_replica_memory_mib;
-        *reserved_mib = reserved_mib.saturating_sub(memory_mib);
+        let (memory_mib, backfill_mib) = (
+            self.estimate_memory_mib(group),
+            self.estimate_backfill_mib(group),
+        );
+        let reserved = self.reservations.entry(node_id).or_default();
+        reserved.read_replica_memory_mib =
+            reserved.read_replica_memory_mib.saturating_sub(memory_mib);
+        reserved.backfill_mib = reserved.backfill_mib.saturating_sub(backfill_mib);
     }
 
-    fn reserve_disk(&mut self, group: &Group, target: NodeId) -> &mut Reservation {
+    fn reserve_copy(&mut self, group: &Group, target: NodeId) -> &mut Reservation {
+        let backfill_mib = self.estimate_backfill_mib(group);
         let reservation = self.reservations.entry(target).or_default();
         reservation.incoming_mib += self.observations.get_size_mib(group);
+        reservation.backfill_mib += backfill_mib;
         reservation
     }
 
@@ -118,8 +129,13 @@ impl<'a> CapacityTable<'a> {
         let reserved = self.reservations.get(&target).copied().unwrap_or_default();
         let mut memory_mib = reserved.voter_memory_mib + self.estimate_memory_mib(group);
         if purpose != Purpose::Repair {
-            memory_mib =
-                (memory_mib + reserved.read_replica_memory_mib) * 100 / OPTIONAL_MEMORY_PERCENT;
+            if self.observations.was_low_on_memory_recently(target) {
+                return false;
+            }
+            memory_mib += reserved.read_replica_memory_mib
+                + reserved.backfill_mib
+                + self.estimate_backfill_mib(group);
+            memory_mib = memory_mib * 100 / OPTIONAL_MEMORY_PERCENT;
         }
         let disk_mib = (reserved.incoming_mib + size_mib) * DISK_PERCENT / 100;
         group.id == CATALOG_GROUP_ID
@@ -137,6 +153,12 @@ impl<'a> CapacityTable<'a> {
             reserved.voter_memory_mib + reserved.read_replica_memory_mib
                 > report.memory_capacity_mib
         })
+    }
+
+    fn estimate_backfill_mib(&self, group: &Group) -> u64 {
+        let replicas = self.observations.list_voter_extensions(group);
+        let backfill_mib = replicas.map(|replica| replica.backfill_mib).max();
+        (backfill_mib.unwrap_or(0)).min(self.estimate_memory_mib(group) / BACKFILL_DIVISOR)
     }
 
     /// Vectors that can stay on disk do not count. Without a measurement, all bytes do.

@@ -53,7 +53,12 @@ impl Planner<'_> {
             .then(|| Task::new(group, leader, Instruction::TransferLeadership(preferred)))
     }
 
+    /// Returns whether an optional change of the leader or the voters may start. It would compete with a
+    /// tenant's move, and could abort it during its freeze.
     pub(super) fn is_stable(self, group: &Group) -> bool {
-        group.pending_move.is_none() && self.observations.are_all_voters_serving(group)
+        let mut replicas = self.observations.list_voter_extensions(group);
+        group.pending_move.is_none()
+            && self.observations.are_all_voters_serving(group)
+            && !replicas.any(|replica| replica.has_tenant_move)
     }
 }

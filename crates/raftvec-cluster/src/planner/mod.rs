@@ -26,8 +26,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{CatalogState, CollectionRecord, Command, Group, MoveReason, ShardAddition};
 pub(crate) use load::LoadHistory;
 pub(crate) use observation::{
-    HEARTBEAT_TIMEOUT, Leadership, NodeObservation, NodeReport, Observations, ReplicaExtension,
-    ReplicaReport, ReportExtension, SETTLING_TIME,
+    HEARTBEAT_TIMEOUT, LOW_MEMORY_DELAY, Leadership, NodeObservation, NodeReport, Observations,
+    ReplicaExtension, ReplicaReport, ReportExtension, SETTLING_TIME,
 };
 pub(crate) use placement::{place_added_shards, place_shards, plan_cluster};
 

@@ -18,6 +18,9 @@ pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// move that filled it frees the space, and the node would otherwise be chosen again at once.
 const FULL_NODE_BACKOFF: Duration = Duration::from_secs(600);
 
+/// A shorter lack of memory, such as during a save or the load of a snapshot, costs no read replica.
+pub(crate) const LOW_MEMORY_DELAY: Duration = Duration::from_secs(3);
+
 /// A voter that has moved is not moved again for its CPU or bytes within this time. Sizes include the
 /// log, so they can swing by more than the margin of a move.
 pub(crate) const SETTLING_TIME: Duration = Duration::from_mins(15);
@@ -63,6 +66,9 @@ pub(crate) struct ReportExtension {
     /// Whether no address in the node's `--join` is known to be another node's.
     #[prost(bool, tag = "21")]
     pub may_lack_join_address: bool,
+    /// Whether the node is close to refusing writes for lack of memory.
+    #[prost(bool, tag = "30")]
+    pub is_memory_low: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -80,6 +86,12 @@ pub(crate) struct ReplicaExtension {
     /// Since release 0.4.0.
     #[prost(message, optional, tag = "5")]
     pub tables: Option<TableSummary>,
+    /// See [`crate::ShardMachine::has_tenant_move`].
+    #[prost(bool, tag = "10")]
+    pub has_tenant_move: bool,
+    /// See [`crate::ShardMachine::estimate_backfill_bytes`].
+    #[prost(uint64, tag = "11")]
+    pub backfill_mib: u64,
 }
 
 impl NodeReport {
@@ -120,6 +132,8 @@ pub(crate) struct NodeObservation {
     pub uptime: Duration,
     /// Time since the node last reported a full disk or full memory.
     pub time_since_full: Option<Duration>,
+    /// Time since the node's memory had last been low for [`LOW_MEMORY_DELAY`]. It is zero while that lasts.
+    pub time_since_low_memory: Option<Duration>,
     pub report: Option<Arc<NodeReport>>,
 }
 
@@ -177,6 +191,15 @@ impl Observations {
         age.is_some_and(|age| age < FULL_NODE_BACKOFF)
     }
 
+    pub fn is_low_on_memory(&self, node_id: NodeId) -> bool {
+        self.is_live(node_id) && self.nodes[&node_id].time_since_low_memory == Some(Duration::ZERO)
+    }
+
+    pub fn was_low_on_memory_recently(&self, node_id: NodeId) -> bool {
+        let age = (self.nodes.get(&node_id)).and_then(|node| node.time_since_low_memory);
+        age.is_some_and(|age| age < FULL_NODE_BACKOFF)
+    }
+
     pub fn can_receive_replica(&self, node_id: NodeId) -> bool {
         self.is_live(node_id) && !self.was_full_recently(node_id)
     }
@@ -188,6 +211,12 @@ impl Observations {
             .iter()
             .filter_map(|&voter| self.get_replica(group, voter));
         reports.map(|report| report.size_mib).max().unwrap_or(0)
+    }
+
+    /// Lists the reports of the group's live voters.
+    pub fn list_voter_extensions(&self, group: &Group) -> impl Iterator<Item = &ReplicaExtension> {
+        (group.voters.iter())
+            .filter_map(|&voter| self.get_report(voter)?.extension.replicas.get(&group.id))
     }
 
     /// Returns the read replicas in Raft's membership, according to the node `leader`.

@@ -5,7 +5,7 @@
 //! above the utilization of the mean node, and loses them when it has stayed far below. Until a
 //! collection has a measured load, the same rule applies to its [expected](super::expected_load) one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raftvec_replication::NodeId;
@@ -41,6 +41,8 @@ struct ReadReplicaPlanner<'a> {
     selector: NodeSelector<'a>,
     capacities: CapacityTable<'a>,
     incoming_counts: NodeCounts,
+    /// The nodes that are low on memory and have yet to lose a read replica for that.
+    shedding_node_ids: BTreeSet<NodeId>,
     remaining_addition_count: usize,
     is_outage_in_progress: bool,
     /// The sum of all shards' demands, divided by the capacity of all nodes.
@@ -99,6 +101,17 @@ impl Planner<'_> {
             let report = observations.get_report(node_id)?;
             report.is_full().then_some(MoveReason::NodeFull)
         }
+    }
+
+    /// A node that is still closing a removed replica is about to regain its memory.
+    fn list_shedding_nodes(self) -> impl Iterator<Item = NodeId> {
+        let (state, observations) = (self.state, self.observations);
+        state.nodes.keys().copied().filter(move |&node_id| {
+            observations.is_low_on_memory(node_id)
+                && !state.list_shard_groups().any(|group| {
+                    !group.has_member(node_id) && observations.get_replica(group, node_id).is_some()
+                })
+        })
     }
 
     /// Returns the surviving capacity and replica count after the failure that leaves the least.
@@ -171,6 +184,7 @@ impl<'a> ReadReplicaPlanner<'a> {
             remaining_addition_count: joining_limit.saturating_sub(joining_ids.len()),
             is_outage_in_progress: planner.is_outage_in_progress(),
             incoming_counts: joining_ids.into_iter().chain(move_targets).collect(),
+            shedding_node_ids: planner.list_shedding_nodes().collect(),
             mean_utilization,
             moves: Vec::new(),
         }
@@ -179,10 +193,9 @@ impl<'a> ReadReplicaPlanner<'a> {
     /// Publishes the read replicas that serve, and removes those that their nodes cannot keep.
     fn update_existing_replicas(&mut self, group: &mut Group) {
         for node_id in Vec::from_iter(group.list_read_replicas()) {
-            let memory_reason = self
-                .capacities
-                .is_overcommitted(node_id)
-                .then_some(MoveReason::NodeFull);
+            let lacks_memory = self.shedding_node_ids.remove(&node_id)
+                || self.capacities.is_overcommitted(node_id);
+            let memory_reason = lacks_memory.then_some(MoveReason::NodeFull);
             if let Some(reason) = self.planner.find_eviction_reason(node_id).or(memory_reason) {
                 self.remove_replica(group, node_id, reason);
             } else if self.planner.observations.is_serving(group, node_id) {

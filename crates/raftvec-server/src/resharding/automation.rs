@@ -23,8 +23,10 @@ const MAX_INTERVAL: Duration = Duration::from_secs(64);
 /// A growing collection is planned before it has grown by its size divided by this. A tenant that
 /// moves early in a bulk load has few rows to copy.
 const GROWTH_DIVISOR: u64 = 64;
-/// A tenant whose move has failed stays where it is for this long.
-const FAILURE_DELAY: Duration = Duration::from_mins(5);
+/// A tenant whose move has failed stays where it is for this long. The delay doubles with each further
+/// failure. A tenant that is being loaded soon outgrows its shard.
+const MIN_FAILURE_DELAY: Duration = Duration::from_secs(5);
+const MAX_FAILURE_DELAY: Duration = Duration::from_mins(5);
 /// A node receives no tenant above this share of the memory at which it refuses writes.
 const MAX_MEMORY_SHARE: f64 = 0.85;
 
@@ -38,9 +40,39 @@ struct Schedule {
     last_size: Option<(Instant, u64)>,
     /// The greatest interval that the growth between the last two rounds allows.
     max_interval: Duration,
-    /// When each failed attempt was first seen, by tenant and layout version.
-    failure_times: HashMap<(String, u64), Instant>,
+    /// For each tenant whose last ended move has failed.
+    retries: HashMap<String, Retry>,
     forecast: LoadForecast,
+}
+
+/// When a tenant may move again after a failure.
+#[derive(Clone, Copy)]
+struct Retry {
+    /// That of the failed move's last attempt.
+    layout_version: u64,
+    delay: Duration,
+    due_time: Instant,
+}
+
+impl Retry {
+    /// Returns the state that follows `previous`, once the tenant's move is seen to be `latest_move`.
+    fn from_move(previous: Option<Self>, latest_move: &TenantMove) -> Option<Self> {
+        let layout_version = latest_move.layout_version;
+        let is_known = previous.is_some_and(|retry| retry.layout_version == layout_version);
+        match latest_move.state() {
+            TenantMoveState::Finished => None,
+            TenantMoveState::Failed if !is_known => {
+                let delay = previous.map_or(MIN_FAILURE_DELAY, |retry| 2 * retry.delay);
+                let delay = delay.min(MAX_FAILURE_DELAY);
+                Some(Self {
+                    layout_version,
+                    delay,
+                    due_time: Instant::now() + delay,
+                })
+            }
+            _ => previous,
+        }
+    }
 }
 
 impl Schedule {
@@ -51,7 +83,7 @@ impl Schedule {
             trigger,
             last_size: None,
             max_interval: MAX_INTERVAL,
-            failure_times: HashMap::new(),
+            retries: HashMap::new(),
             forecast: LoadForecast::default(),
         }
     }
@@ -213,7 +245,7 @@ impl Round<'_> {
         schedule: &mut Schedule,
     ) -> Result<CollectionLoad> {
         let spec = require_field("spec", self.collection.spec.as_ref())?;
-        let previous_times = std::mem::take(&mut schedule.failure_times);
+        let previous_retries = std::mem::take(&mut schedule.retries);
         let mut tenants = Vec::new();
         for (placement, item_count) in description.list_tenant_layouts(spec) {
             let TenantPlacement {
@@ -223,6 +255,10 @@ impl Round<'_> {
                 tenant_move,
             } = placement;
             let layout = layout.unwrap_or_default();
+            let retry = (tenant_move.as_ref()).and_then(|latest| {
+                Retry::from_move(previous_retries.get(&tenant).copied(), latest)
+            });
+            (schedule.retries).extend(retry.map(|retry| (tenant.clone(), retry)));
             let (move_eligibility, shard_indexes) = match tenant_move {
                 Some(latest) if latest.is_running() => {
                     (MoveEligibility::Moving, latest.target_shard_indexes)
@@ -230,20 +266,8 @@ impl Round<'_> {
                 _ if layout.previous.len() >= MAX_RECENT_MOVE_COUNT => {
                     (MoveEligibility::Blocked, layout.shard_indexes)
                 }
-                Some(latest) if latest.state() == TenantMoveState::Failed => {
-                    let key = (tenant.clone(), latest.layout_version);
-                    let time = previous_times
-                        .get(&key)
-                        .copied()
-                        .unwrap_or_else(Instant::now);
-                    schedule.failure_times.insert(key, time);
-                    (
-                        select_idle_move_eligibility(Some(&latest), Some(time.elapsed())),
-                        layout.shard_indexes,
-                    )
-                }
                 latest => (
-                    select_idle_move_eligibility(latest.as_ref(), None),
+                    select_idle_move_eligibility(latest.as_ref(), retry),
                     layout.shard_indexes,
                 ),
             };
@@ -282,10 +306,10 @@ impl Round<'_> {
 /// finished one, so it pins the tenant too.
 fn select_idle_move_eligibility(
     latest_move: Option<&TenantMove>,
-    failure_age: Option<Duration>,
+    retry: Option<Retry>,
 ) -> MoveEligibility {
     match latest_move {
-        _ if failure_age.is_some_and(|age| age < FAILURE_DELAY) => MoveEligibility::Blocked,
+        _ if retry.is_some_and(|retry| Instant::now() < retry.due_time) => MoveEligibility::Blocked,
         Some(latest) if !latest.is_automatic => MoveEligibility::Pinned,
         _ => MoveEligibility::Free,
     }
@@ -348,22 +372,48 @@ mod tests {
         }
     }
 
-    #[test]
-    fn failed_move_of_an_operator_leaves_the_tenant_pinned() {
+    fn create_failed_move(layout_version: u64, is_automatic: bool) -> TenantMove {
+        TenantMove {
+            layout_version,
+            is_automatic,
+            state: TenantMoveState::Failed.into(),
+            ..TenantMove::default()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_move_of_an_operator_leaves_the_tenant_pinned() {
         for (is_automatic, failure_age, expected) in [
             (false, Duration::ZERO, MoveEligibility::Blocked),
-            (false, FAILURE_DELAY, MoveEligibility::Pinned),
-            (true, FAILURE_DELAY, MoveEligibility::Free),
+            (false, MIN_FAILURE_DELAY, MoveEligibility::Pinned),
+            (true, MIN_FAILURE_DELAY, MoveEligibility::Free),
         ] {
-            let latest = TenantMove {
-                is_automatic,
-                state: TenantMoveState::Failed.into(),
-                ..TenantMove::default()
-            };
-            assert_eq!(
-                select_idle_move_eligibility(Some(&latest), Some(failure_age)),
-                expected
-            );
+            let latest = create_failed_move(1, is_automatic);
+            let retry = Retry::from_move(None, &latest);
+            tokio::time::advance(failure_age).await;
+            assert_eq!(select_idle_move_eligibility(Some(&latest), retry), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn delay_after_a_failed_move_doubles_until_a_move_finishes() {
+        let mut retry = None;
+        for (layout_version, expected_delay_s) in (1..).zip([5, 10, 20, 40, 80, 160, 300, 300, 5]) {
+            let (mut latest, start_time) =
+                (create_failed_move(layout_version, true), Instant::now());
+            loop {
+                retry = Retry::from_move(retry, &latest);
+                if select_idle_move_eligibility(Some(&latest), retry) == MoveEligibility::Free {
+                    break;
+                }
+                tokio::time::advance(MIN_INTERVAL).await;
+            }
+            assert_eq!(start_time.elapsed().as_secs(), expected_delay_s);
+            latest.set_state(match layout_version {
+                8 => TenantMoveState::Finished,
+                _ => TenantMoveState::Copying,
+            });
+            retry = Retry::from_move(retry, &latest);
         }
     }
 }

@@ -8,7 +8,7 @@ mod shards;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,20 +16,23 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, ErrorCode, MoveStep, MoveTenant, Result, TenantMove, TenantMoveState, move_step,
-    require_field,
+    CLUSTER_VERSION_4, Error, ErrorCode, MoveStep, MoveTenant, Result, TenantMove, TenantMoveState,
+    move_step, require_field,
 };
 use raftvec_client::Client;
 use raftvec_cluster::ReplicaScan;
-use raftvec_resharding::{Action, Coordinator};
+use raftvec_resharding::{Action, COORDINATOR_LOSS_REASON, Coordinator};
 use raftvec_resources::get_memory_budget;
+use tokio::time::Instant;
 
 use self::override_recovery::run_override_recovery;
 pub use self::override_recovery::{find_pending_override, wait_for_override_recovery};
 pub use self::quarantine::{Quarantine, QuarantinedTenant};
 use self::row_copier::RowCopier;
 use self::shards::{MoveShards, RoutedShards};
-use crate::proposals::list_led_shards;
+use crate::proposals::{get_format_version, list_led_shards};
+use crate::shard_machine::ShardMachine;
+use crate::shard_machine::move_heartbeats::HEARTBEAT_TIMEOUT;
 use crate::{ClusterNode, ShardReplica};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +40,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RUNNING_MOVE_COUNT: usize = 4;
 /// A shard that does not answer keeps the others frozen for about this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A shorter attempt sends no heartbeat, and so does not throttle the tenant's writes.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Doubles with each failed attempt of a move.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -153,15 +158,18 @@ async fn run_moves(cluster: ClusterNode, router: Client) {
     }
 }
 
-/// Returns once the move has ended, or this node no longer leads the home shard. A coordinator that
-/// is still running on an earlier leader is harmless: the shards refuse its steps.
+/// Returns once the move has ended, or this node neither leads the home shard nor runs an attempt. An
+/// attempt continues on the node that began it, and a later leader aborts it only if its heartbeats
+/// stop. Safety does not depend on them: the shards refuse the steps of an aborted attempt.
 async fn run_move(cluster: ClusterNode, router: Client, home: Arc<ShardReplica>, tenant: String) {
-    let mut reason = "the home shard's leader changed".to_owned();
     let is_leader = || {
         list_led_shards(&cluster)
             .iter()
             .any(|shard| Arc::ptr_eq(shard, &home))
     };
+    // The layout version and the error of this node's last failed attempt.
+    let mut failure: Option<(u64, String)> = None;
+    let mut wait_start_time = None;
     while is_leader()
         && may_move(&home, &tenant)
         && let Some(tenant_move) = home
@@ -170,18 +178,36 @@ async fn run_move(cluster: ClusterNode, router: Client, home: Arc<ShardReplica>,
             .find_move(&tenant)
             .filter(TenantMove::is_running)
     {
+        let own_failure =
+            (failure.as_ref()).filter(|(version, _)| *version == tenant_move.layout_version);
+        if tenant_move.state() == TenantMoveState::Copying && own_failure.is_none() {
+            let wait_duration = wait_start_time.get_or_insert_with(Instant::now).elapsed();
+            if may_have_coordinator(&home.machine, &tenant_move, wait_duration) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+        } else {
+            wait_start_time = None;
+        }
+        let reason = match own_failure {
+            Some((_, message)) => message,
+            None if get_format_version(&home) >= CLUSTER_VERSION_4 => COORDINATOR_LOSS_REASON,
+            None => "the home shard's leader changed",
+        };
         let is_new_attempt = tenant_move.state() == TenantMoveState::Pending;
         if is_new_attempt && tenant_move.failed_attempt_count > 0 {
             tokio::time::sleep(MIN_RETRY_DELAY * 2_u32.pow(tenant_move.failed_attempt_count)).await;
         }
-        let coordinator = Coordinator::new(home.shard_index, tenant_move.clone(), &reason);
-        if let Err(error) = run_attempt(&router, &home, coordinator).await {
+        let mut coordinator = Coordinator::new(home.shard_index, tenant_move.clone(), reason);
+        if let Err(error) = run_attempt(&router, &home, &mut coordinator).await {
             tracing::warn!(group_id = home.replica.get_group_id(), ?tenant, %error, "a step of a move failed");
-            if is_new_attempt {
-                reason = error.message;
-            }
-            // A new attempt may have frozen shards, so it is aborted at once.
-            if home.machine.shard.find_move(&tenant) == Some(tenant_move) {
+            let attempt = coordinator.get_move().clone();
+            if is_new_attempt && attempt.state() == TenantMoveState::Copying {
+                // It may have frozen shards, so it is aborted at once, whichever node leads.
+                failure = Some((attempt.layout_version, error.message.clone()));
+                let mut abort = Coordinator::new(home.shard_index, attempt, &error.message);
+                _ = run_attempt(&router, &home, &mut abort).await;
+            } else if home.machine.shard.find_move(&tenant) == Some(tenant_move) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         }
@@ -189,15 +215,32 @@ async fn run_move(cluster: ClusterNode, router: Client, home: Arc<ShardReplica>,
     }
 }
 
+/// Returns whether another node may be running an attempt that the home shard's leader has known for
+/// `wait_duration`. A frozen tenant's writes are waiting, so that requires a recent heartbeat.
+fn may_have_coordinator(
+    home: &ShardMachine,
+    attempt: &TenantMove,
+    wait_duration: Duration,
+) -> bool {
+    let (tenant, layout_version) = (&attempt.tenant, attempt.layout_version);
+    let age = home
+        .move_heartbeats
+        .find_heartbeat_age(tenant, layout_version);
+    match home.shard.has_ended_copy(tenant, layout_version) {
+        true => age.is_some_and(|age| age < 2 * HEARTBEAT_INTERVAL),
+        false => age.unwrap_or(Duration::MAX).min(wait_duration) < HEARTBEAT_TIMEOUT,
+    }
+}
+
 async fn run_attempt(
     router: &Client,
     home: &ShardReplica,
-    mut coordinator: Coordinator,
+    coordinator: &mut Coordinator,
 ) -> Result<()> {
     let (collection, tenant) = (&home.collection, &coordinator.get_move().tenant);
     let name = &require_field("spec", collection.spec.as_ref())?.name;
     let shards = RoutedShards::new(router, name, &collection.uuid, tenant).await?;
-    run_actions(&shards, &mut coordinator).await?;
+    run_actions(&shards, coordinator).await?;
     if let Some(ended) = home.machine.shard.find_move(&coordinator.get_move().tenant) {
         tracing::info!(
             collection = ?name,
@@ -214,20 +257,75 @@ async fn run_attempt(
 
 async fn run_actions(shards: &dyn MoveShards, coordinator: &mut Coordinator) -> Result<()> {
     let mut copier = RowCopier::default();
+    let is_new_attempt = coordinator.get_move().state() == TenantMoveState::Pending;
+    if is_new_attempt {
+        // The first step assigns the layout version.
+        run_action(shards, coordinator, &mut copier).await?;
+    }
+    let (sources, layout_version) = (
+        coordinator.list_sources(),
+        coordinator.get_move().layout_version,
+    );
+    let mut shard_indexes = BTreeSet::from([coordinator.get_home_shard()]);
+    shard_indexes.extend(sources.iter().copied().chain(coordinator.list_targets()));
+    let heartbeats = (shard_indexes.into_iter())
+        .map(|index| send_heartbeats(shards, index, layout_version, sources.contains(&index)));
+    let actions = async {
+        while coordinator.get_action() != Action::Done {
+            run_action(shards, coordinator, &mut copier).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = actions => result,
+        _ = join_all(heartbeats), if is_new_attempt => unreachable!("send_heartbeats never returns"),
+    }
+}
+
+async fn run_action(
+    shards: &dyn MoveShards,
+    coordinator: &mut Coordinator,
+    copier: &mut RowCopier,
+) -> Result<()> {
+    let states = match coordinator.get_action() {
+        Action::Send(mut shard_indexes, step) => {
+            let (home, mut states) = (coordinator.get_home_shard(), Vec::new());
+            // The home shard's next leader must be able to tell whether the tenant's writes wait.
+            if matches!(step.kind, Some(move_step::Kind::Freeze(_)))
+                && coordinator.get_move().source_shard_indexes != [home]
+            {
+                states.push(shards.send_step(home, step.clone(), STEP_TIMEOUT).await?);
+                shard_indexes.retain(|&index| index != home);
+            }
+            let calls = shard_indexes
+                .iter()
+                .map(|&index| shards.send_step(index, step.clone(), STEP_TIMEOUT));
+            // Each shard gets its step even if another fails, so that a release reaches it.
+            for result in join_all(calls).await {
+                states.push(result?);
+            }
+            states
+        }
+        Action::CopyRows { is_final } => copier.copy_rows(shards, coordinator, is_final).await?,
+        Action::Done => return Ok(()),
+    };
+    coordinator.advance(states)
+}
+
+/// Runs until it is dropped.
+async fn send_heartbeats(
+    shards: &dyn MoveShards,
+    shard_index: u32,
+    layout_version: u64,
+    is_source: bool,
+) {
     loop {
-        let states = match coordinator.get_action() {
-            Action::Send(shard_indexes, step) => {
-                let calls = shard_indexes
-                    .iter()
-                    .map(|&index| shards.send_step(index, step.clone(), STEP_TIMEOUT));
-                // Each shard gets its step even if another fails, so that a release reaches it.
-                join_all(calls).await.into_iter().collect::<Result<_>>()?
-            }
-            Action::CopyRows { is_final } => {
-                copier.copy_rows(shards, coordinator, is_final).await?
-            }
-            Action::Done => return Ok(()),
-        };
-        coordinator.advance(states)?;
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        if let Err(error) = shards
+            .send_heartbeat(shard_index, layout_version, is_source)
+            .await
+        {
+            tracing::debug!(shard_index, %error, "cannot send the heartbeat of a move");
+        }
     }
 }

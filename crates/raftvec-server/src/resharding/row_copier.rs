@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
@@ -30,8 +30,6 @@ const MAX_SHRINKING_RATIO: f64 = 0.75;
 /// Applies while the tenant is not frozen. It covers an election, and a target's link backlog.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
-/// A shorter copy does not throttle the tenant's writes.
-const THROTTLE_INTERVAL: Duration = Duration::from_millis(500);
 
 type States = Vec<(u32, PartitionState)>;
 
@@ -63,22 +61,6 @@ struct Round<'a> {
 impl RowCopier {
     /// Returns the last response of each target that it changed.
     pub async fn copy_rows(
-        &mut self,
-        shards: &dyn MoveShards,
-        coordinator: &Coordinator,
-        is_final: bool,
-    ) -> Result<States> {
-        let throttles = (coordinator.list_sources().into_iter())
-            .map(|source| renew_throttle(shards, source, coordinator.get_move().layout_version));
-        tokio::select! {
-            result = self.run_rounds(shards, coordinator, is_final) => result,
-            _ = join_all(throttles), if !is_final && !coordinator.list_sources().is_empty() => {
-                unreachable!("renew_throttle never returns")
-            }
-        }
-    }
-
-    async fn run_rounds(
         &mut self,
         shards: &dyn MoveShards,
         coordinator: &Coordinator,
@@ -245,17 +227,6 @@ impl Round<'_> {
             COPY_TIMEOUT
         };
         retry_overload(timeout, call).await
-    }
-}
-
-/// Runs until it is dropped. Each row that the tenant writes during the copy is stored twice, and a bulk
-/// load could otherwise write as fast as the targets import.
-async fn renew_throttle(shards: &dyn MoveShards, source: u32, layout_version: u64) {
-    loop {
-        tokio::time::sleep(THROTTLE_INTERVAL).await;
-        if let Err(error) = shards.throttle_writes(source, layout_version).await {
-            tracing::debug!(source, %error, "cannot throttle the writes of a moving tenant");
-        }
     }
 }
 

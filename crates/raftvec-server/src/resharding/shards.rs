@@ -10,7 +10,8 @@ use raftvec_api::{
 };
 use raftvec_client::{Client, ShardCaller};
 
-use super::STEP_TIMEOUT;
+/// A call to an unreachable former leader must leave time for another one to its successor.
+const HEARTBEAT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The shards of the collection in which one tenant moves. Reads are linearizable.
 #[async_trait]
@@ -23,8 +24,13 @@ pub trait MoveShards: Sync {
         timeout: Duration,
     ) -> Result<(u32, PartitionState)>;
 
-    /// Asks a source's leader to limit the tenant's large writes. The default has no writes to limit.
-    async fn throttle_writes(&self, _shard_index: u32, _layout_version: u64) -> Result<()> {
+    /// Tells a shard's leader that the attempt is running. That of a source throttles the tenant.
+    async fn send_heartbeat(
+        &self,
+        _shard_index: u32,
+        _layout_version: u64,
+        _is_source: bool,
+    ) -> Result<()> {
         Ok(())
     }
 
@@ -71,12 +77,19 @@ impl MoveShards for RoutedShards {
         ))
     }
 
-    async fn throttle_writes(&self, shard_index: u32, layout_version: u64) -> Result<()> {
+    async fn send_heartbeat(
+        &self,
+        shard_index: u32,
+        layout_version: u64,
+        is_source: bool,
+    ) -> Result<()> {
         let operation = Operation::MoveStep(MoveStep {
             layout_version,
-            kind: Some(move_step::Kind::Throttle(true)),
+            kind: Some(move_step::Kind::Throttle(is_source)),
         });
-        let response = self.tenant.write(shard_index, &operation, STEP_TIMEOUT);
+        let response = self
+            .tenant
+            .write(shard_index, &operation, HEARTBEAT_CALL_TIMEOUT);
         response.await.map(drop)
     }
 

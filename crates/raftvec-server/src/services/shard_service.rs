@@ -20,8 +20,9 @@ use crate::resharding::{
 };
 use crate::scheduler::{Scheduler, has_inline_turn};
 use crate::shard_machine::command_scope::get_read_scope;
-use crate::write::admission::{admit_write, apply_move_throttle};
+use crate::write::admission::admit_write;
 use crate::write::deleted_writes::check_deleted_writes;
+use crate::write::move_throttle::{record_move_heartbeat, throttle_listed_rows};
 use crate::write::record_quota::check_record_quota;
 use crate::write::write_driver::propose_write;
 use crate::{ClusterNode, ShardReplica};
@@ -59,7 +60,7 @@ impl ShardService {
             if leader != self.cluster.get_node_id() {
                 return Err(convert_propose_error(ProposeError::NotLeader { leader }));
             }
-            if apply_move_throttle(&shard, &request) {
+            if record_move_heartbeat(&shard.machine, &request) {
                 return Ok(WriteResponse::default());
             }
             let tenant = get_tenant(&request.target).to_owned();
@@ -106,6 +107,7 @@ impl ShardService {
         request: WriteRequest,
     ) -> Result<WriteResponse> {
         // The checks follow the wait, so that their results are current.
+        throttle_listed_rows(&shard.machine, &request).await?;
         admit_write(&shard, &request).await?;
         if !(request.operation.as_ref()).is_some_and(write_request::Operation::is_recovery_step) {
             wait_for_override_recovery(&shard).await?;

@@ -5,6 +5,7 @@ pub(crate) mod announced_growth;
 pub(crate) mod command_scope;
 pub(crate) mod latency_counts;
 pub(crate) mod memory_pressure;
+pub(crate) mod move_heartbeats;
 pub(crate) mod read_usage;
 pub(crate) mod restore_reservation;
 pub(crate) mod tenant_locks;
@@ -32,6 +33,7 @@ use crate::shard_machine::announced_growth::AnnouncedGrowth;
 use crate::shard_machine::command_scope::get_command_scope;
 use crate::shard_machine::latency_counts::LatencyCounts;
 use crate::shard_machine::memory_pressure::{apply_entries, has_memory_for_command};
+use crate::shard_machine::move_heartbeats::MoveHeartbeats;
 use crate::shard_machine::read_usage::{ReadUsage, Usage};
 use crate::shard_machine::restore_reservation::RestoreReservation;
 use crate::shard_machine::tenant_locks::TenantLocks;
@@ -63,6 +65,9 @@ pub struct ShardMachine {
     pub find_file_source: SourceFinder,
     pub tenant_locks: TenantLocks,
     pub write_pacer: WritePacer,
+    /// For the writes of the tenants that moves are copying from the shard.
+    pub move_throttle: WritePacer,
+    pub move_heartbeats: MoveHeartbeats,
     /// Identifies the replica to the node's write budget.
     write_budget_key: u64,
     pub read_usage: ReadUsage,
@@ -87,6 +92,8 @@ impl ShardMachine {
             find_file_source: Box::new(|| None),
             tenant_locks: TenantLocks::default(),
             write_pacer: WritePacer::default(),
+            move_throttle: WritePacer::default(),
+            move_heartbeats: MoveHeartbeats::default(),
             write_budget_key: rand::random(),
             read_usage: ReadUsage::default(),
             read_latency: LatencyCounts::default(),
@@ -211,6 +218,14 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
             + statistics
                 .index_bytes
                 .max(self.shard.estimate_index_bytes())
+    }
+
+    fn estimate_backfill_bytes(&self) -> u64 {
+        self.shard.estimate_backfill_bytes()
+    }
+
+    fn has_tenant_move(&self) -> bool {
+        self.move_heartbeats.has_running_move()
     }
 
     fn collect_write_ids(

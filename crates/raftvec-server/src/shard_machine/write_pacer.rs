@@ -1,6 +1,5 @@
 //! Delays a leader's writes to the rate that its voters admit. See journal/1640-write-admission.md.
 
-use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -30,31 +29,7 @@ pub struct WriteLoad {
     pub is_bulk: bool,
 }
 
-/// The tenants that moves are copying from the shard. Losing them only slows those moves.
-#[derive(Default)]
-pub struct MoveThrottles {
-    /// The version of the move's layout and the expiry time, by tenant hash.
-    throttles: parking_lot::Mutex<HashMap<u64, (u64, Instant)>>,
-}
-
-impl MoveThrottles {
-    /// Throttles the writes that name a layout before `layout_version`, for `duration`.
-    pub fn insert(&self, tenant_hash: u64, layout_version: u64, duration: Duration) {
-        let (mut throttles, now) = (self.throttles.lock(), Instant::now());
-        throttles.retain(|_, (_, expiry_time)| *expiry_time > now);
-        throttles.insert(tenant_hash, (layout_version, now + duration));
-    }
-
-    /// Returns whether a write that names `layout_version` is throttled.
-    pub fn contains(&self, tenant_hash: u64, layout_version: u64) -> bool {
-        (self.throttles.lock().get(&tenant_hash)).is_some_and(|&(next_version, expiry_time)| {
-            layout_version < next_version && Instant::now() < expiry_time
-        })
-    }
-}
-
 pub struct WritePacer {
-    pub move_throttles: MoveThrottles,
     /// When the rate will have paid for the admitted quanta.
     paid_time: Mutex<Instant>,
     bulk_turn: Mutex<()>,
@@ -65,7 +40,6 @@ pub struct WritePacer {
 impl Default for WritePacer {
     fn default() -> Self {
         Self {
-            move_throttles: MoveThrottles::default(),
             paid_time: Instant::now().into(),
             bulk_turn: Mutex::default(),
             queues: OnceLock::new(),
@@ -173,17 +147,6 @@ mod tests {
         });
         let delays_s = bulk_delays.unwrap().into_iter().map(|time| time.as_secs());
         assert_eq!(Vec::from_iter(delays_s), [2, 4, 6, 8]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn move_throttle_covers_one_tenant_until_its_new_layout_or_its_expiry() {
-        let throttles = MoveThrottles::default();
-        throttles.insert(1, 7, Duration::from_secs(3));
-        sleep(Duration::from_secs(2)).await;
-        assert!(throttles.contains(1, 0) && throttles.contains(1, 6));
-        assert!(!throttles.contains(1, 7) && !throttles.contains(2, 0));
-        sleep(Duration::from_secs(2)).await;
-        assert!(!throttles.contains(1, 0));
     }
 
     #[tokio::test(start_paused = true)]

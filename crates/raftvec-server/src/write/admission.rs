@@ -1,7 +1,5 @@
 //! Decides which writes wait while queries or index maintenance need the cores.
 
-use std::time::Duration;
-
 use prost::Message;
 use raftvec_api::sharding::get_tenant;
 use raftvec_api::write_request::Operation;
@@ -18,47 +16,23 @@ const MAX_ORDINARY_WRITE_BYTES: usize = 128 << 10;
 const MAX_BACKLOG_VALUE_COUNT: u64 = 24 << 20;
 /// The rate of a shard with a greater backlog on any voter. One core links more rows than that into a graph.
 const BACKLOGGED_BYTES_PER_S: u64 = 2 << 20;
-/// A larger write of a tenant that is being copied gets at most that rate too. See journal 2130.
-const MAX_UNTHROTTLED_WRITE_BYTES: u64 = 40 << 10;
-/// A move renews its throttle more often than this.
-const THROTTLE_DURATION: Duration = Duration::from_secs(3);
-
-/// Returns whether `request` is a move's throttle, which needs no log entry, and records it.
-pub fn apply_move_throttle(shard: &ShardReplica, request: &WriteRequest) -> bool {
-    let Some(Operation::MoveStep(MoveStep {
-        layout_version,
-        kind: Some(move_step::Kind::Throttle(_)),
-    })) = request.operation
-    else {
-        return false;
-    };
-    let throttles = &shard.machine.write_pacer.move_throttles;
-    throttles.insert(hash_tenant(request), layout_version, THROTTLE_DURATION);
-    true
-}
 
 /// Waits until the leader and the other voters that respond have time for `request`.
 pub async fn admit_write(shard: &ShardReplica, request: &WriteRequest) -> Result<()> {
     let Some(load) = describe_load(request) else {
         return Ok(());
     };
-    let (pacer, import) = (&shard.machine.write_pacer, find_import(request));
-    let is_catch_up = import.is_some_and(|import| import.is_catch_up);
-    let route = (request.target.as_ref()).and_then(|target| target.route.as_ref());
-    let layout_version = route.map_or(0, |route| route.layout_version);
-    let is_throttled = || {
-        import.is_none()
-            && load.cost_bytes > MAX_UNTHROTTLED_WRITE_BYTES
-            && (pacer.move_throttles).contains(load.tenant_hash, layout_version)
-    };
+    let is_catch_up = find_import(request).is_some_and(|import| import.is_catch_up);
     let get_max_rate = || {
         let rate = shard.replica.get_max_write_rate();
-        match is_throttled() || (!is_catch_up && has_index_backlog(shard)) {
+        match !is_catch_up && has_index_backlog(shard) {
             true => rate.min(BACKLOGGED_BYTES_PER_S),
             false => rate,
         }
     };
-    pacer.admit_write(load, get_max_rate).await
+    (shard.machine.write_pacer)
+        .admit_write(load, get_max_rate)
+        .await
 }
 
 fn hash_tenant(request: &WriteRequest) -> u64 {

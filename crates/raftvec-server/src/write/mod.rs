@@ -2,5 +2,6 @@
 
 pub(crate) mod admission;
 pub(crate) mod deleted_writes;
+pub(crate) mod move_throttle;
 pub(crate) mod record_quota;
 pub(crate) mod write_driver;

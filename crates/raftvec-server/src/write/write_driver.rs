@@ -19,6 +19,7 @@ use crate::memory::{estimate_growth_bytes, reserve_request};
 use crate::proposals::{get_format_version, propose_command, propose_noop};
 use crate::scheduler::{Flow, Scheduler, Work};
 use crate::shard_machine::tenant_locks::TenantGuard;
+use crate::write::move_throttle::throttle_selected_rows;
 use crate::{ClusterNode, ShardReplica};
 
 /// Time that a write waits for a large write of its tenant before it is refused.
@@ -66,6 +67,7 @@ async fn propose_planned_write(
         }
     }
     let mut prepared = prepare_write(shard, scheduler, &request, None).await?;
+    throttle_selected_rows(&shard.machine, &request, &prepared).await?;
     if !prepared.plan.is_bulk {
         wait_for_tenant(shard, tenant).await?;
         let _reservation = reserve_memory(shard, &request, prepared.copied_bytes).await?;

@@ -58,6 +58,20 @@ impl Shard {
         self.index_sizes.get_sizes(&view).estimated_bytes + view.sparse_indexes.get_memory_bytes()
     }
 
+    /// Estimates what the vector indexes gain once every item has a vector in every generation.
+    pub fn estimate_backfill_bytes(&self) -> u64 {
+        let view = self.published_view.load();
+        let generations = view.generations.iter().map(|generation| {
+            let dimension = generation.metadata.spec.dimension as usize;
+            let estimate_bytes = |row_count: usize| {
+                estimate_table_bytes(dimension, row_count as u64, has_cells(view.format_version))
+            };
+            estimate_bytes(view.items.live.row_count)
+                .saturating_sub(estimate_bytes(generation.vectors.live.row_count))
+        });
+        generations.sum()
+    }
+
     /// Estimates what the first vector of `tenant_name` allocates, in each generation that has none.
     pub fn estimate_new_index_bytes(&self, tenant_name: &str) -> u64 {
         let view = self.published_view.load();

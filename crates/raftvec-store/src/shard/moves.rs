@@ -112,6 +112,12 @@ impl Shard {
         view.placements.get(tenant_name)?.tenant_move.clone()
     }
 
+    /// See [`raftvec_resharding::Placement::has_ended_copy`].
+    pub fn has_ended_copy(&self, tenant_name: &str, layout_version: u64) -> bool {
+        let view = self.published_view.load();
+        (view.placements.get(tenant_name)).is_some_and(|known| known.has_ended_copy(layout_version))
+    }
+
     fn is_delayed(&self, target: &Option<Target>, scope: Option<Scope>, access: Access) -> bool {
         let view = self.published_view.load();
         // A shard without a placement has at most a lagging replica, which a router avoids.

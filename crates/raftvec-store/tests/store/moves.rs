@@ -1,7 +1,7 @@
 //! The steps of a tenant's move, on a home shard and an added shard.
 
 use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
-use raftvec_resharding::{Action, Coordinator};
+use raftvec_resharding::{Action, COORDINATOR_LOSS_REASON, Coordinator};
 
 use crate::absence_markers::{assert_invalid_marker, write_marked};
 use crate::support::*;
@@ -173,6 +173,54 @@ fn frozen_write_is_not_recorded_and_its_retry_learns_the_layout() {
     assert!(collection.shards[0].shard.get_purge_target_index() > 0);
     let layout = delete_item(&mut collection).layout.unwrap();
     assert_eq!((layout.shard_indexes, layout.previous.len()), (vec![1], 1));
+}
+
+#[test]
+fn attempts_that_lose_their_coordinator_do_not_fail_the_move() {
+    let mut collection = Collection::new();
+    collection.request_move(&[1]).unwrap();
+    for action_count in [1, 2, 3, 4, 5, 1, 2] {
+        let mut coordinator = Coordinator::new(0, collection.get_move(), "");
+        for _ in 0..action_count {
+            collection.run_action(&mut coordinator).unwrap();
+        }
+        let version = collection.get_move().layout_version;
+        let has_ended_copy = |collection: &Collection| {
+            (collection.shards.each_ref())
+                .map(|replica| replica.shard.has_ended_copy(TENANT, version))
+        };
+        assert_eq!(has_ended_copy(&collection), [action_count > 3; 2]);
+        let successor = Coordinator::new(0, collection.get_move(), COORDINATOR_LOSS_REASON);
+        collection.run_attempt(successor).unwrap();
+        assert_eq!(has_ended_copy(&collection), [true; 2]);
+        let pending = collection.get_move();
+        assert_eq!(
+            (pending.state(), pending.failed_attempt_count),
+            (TenantMoveState::Pending, 0)
+        );
+    }
+    collection.move_tenant(1).unwrap();
+    assert_eq!(collection.shards[1].shard.get_item_count(), 100);
+}
+
+#[test]
+fn backfill_estimate_shrinks_as_a_generation_gains_vectors() {
+    let [mut replica, _] = Collection::new().shards;
+    assert_eq!(replica.shard.estimate_backfill_bytes(), 0);
+    let change = change_generation(Change::Add(create_spec("b")));
+    replica.select_tenant("").write(change);
+    let (index_bytes, backfill_bytes) = (
+        replica.shard.estimate_index_bytes(),
+        replica.shard.estimate_backfill_bytes(),
+    );
+    replica
+        .select_tenant(TENANT)
+        .write(upsert_ids(0..100, &["a", "b"]));
+    assert_eq!(
+        replica.shard.estimate_index_bytes(),
+        index_bytes + backfill_bytes
+    );
+    assert_eq!(replica.shard.estimate_backfill_bytes(), 0);
 }
 
 #[test]

@@ -216,6 +216,69 @@ fn read_replicas_fit_in_memory_and_yield_it_to_a_repair() {
 }
 
 #[test]
+fn read_replicas_leave_room_for_a_part_of_each_backfill() {
+    // A voter and a read replica count as 1,500 MiB each, and may use 85% of the capacity.
+    for (capacity_mib, backfill_mib, expected_count) in [
+        (3_600, 20, 6),
+        (3_600, 100, 0),
+        (3_900, 1_000, 0),
+        (4_000, 1_000, 6),
+    ] {
+        let mut cluster = create_cluster_with_hot_shard(3.0);
+        (cluster.shard_size_mib, cluster.free_disk_mib) = (1_000, 100_000);
+        cluster.memory_capacity_mib = capacity_mib;
+        cluster.backfill_mib = (1..=3).map(|group_id| (group_id, backfill_mib)).collect();
+        cluster.run_for(60);
+        assert_eq!(
+            count_read_replicas(&cluster),
+            expected_count,
+            "{capacity_mib} {backfill_mib}"
+        );
+    }
+}
+
+#[test]
+fn node_that_is_low_on_memory_loses_its_idlest_read_replica_and_receives_none() {
+    let mut cluster = create_cluster_with_hot_shard(3.0);
+    let request = ConfigurePlacementRequest {
+        min_read_replicas: Some(6),
+        ..Default::default()
+    };
+    configure(&mut cluster, request);
+    cluster.run_for(60);
+    let groups = Vec::from_iter(cluster.state.list_shard_groups().cloned());
+    let node_id = groups[2].voters[0];
+    let list_group_ids = |cluster: &ModelCluster| {
+        let groups = cluster.state.list_shard_groups();
+        Vec::from_iter(
+            groups
+                .filter(|group| group.has_member(node_id))
+                .map(|group| group.id),
+        )
+    };
+    assert_eq!(list_group_ids(&cluster), [1, 2, 3]);
+    cluster
+        .times_since_low_memory
+        .insert(node_id, Duration::ZERO);
+    cluster.run_for(1);
+    assert_eq!(list_group_ids(&cluster), [1, 3]);
+    assert_eq!(
+        cluster.planned_moves.last().unwrap().reason,
+        MoveReason::NodeFull
+    );
+    cluster
+        .times_since_low_memory
+        .insert(node_id, Duration::from_secs(1));
+    cluster.run_for(60);
+    assert_eq!(list_group_ids(&cluster), [1, 3]);
+    cluster
+        .times_since_low_memory
+        .insert(node_id, Duration::from_mins(10));
+    cluster.run_for(60);
+    assert_eq!(list_group_ids(&cluster), [1, 2, 3]);
+}
+
+#[test]
 fn operator_changes_the_replication_factor_and_the_minimum_of_read_replicas() {
     let mut cluster = ModelCluster::new(6, 2, 0);
     cluster.create_collection(8, 3);

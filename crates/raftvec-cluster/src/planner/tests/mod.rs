@@ -239,6 +239,33 @@ fn added_rack_receives_its_share_of_replicas_and_leaders() {
 }
 
 #[test]
+fn shard_keeps_its_leader_and_voters_during_a_tenant_move_but_is_repaired() {
+    let mut cluster = ModelCluster::new(3, 1, 0);
+    cluster.create_collection(6, 3);
+    let shard = cluster.get_first_shard();
+    let mut elected = shard.voters.clone();
+    elected.rotate_left(1);
+    cluster.raft_voters.insert(shard.id, elected.clone());
+    cluster.groups_with_tenant_move = (1..=6).collect();
+    (0..3).for_each(|rack_index| cluster.add_node(rack_index));
+    cluster.run_for(60);
+    assert_eq!(cluster.started_move_count, 0);
+    assert_eq!(cluster.raft_voters[&shard.id], elected);
+
+    cluster.stop_nodes([elected[1]]);
+    cluster.run_until_idle();
+    cluster.assert_fully_repaired();
+    assert_eq!(cluster.started_move_count, 6);
+    cluster.groups_with_tenant_move.clear();
+    cluster.run_until_idle();
+    assert!(cluster.started_move_count > 6);
+    assert_eq!(
+        cluster.raft_voters[&shard.id][0],
+        cluster.get_first_shard().voters[0]
+    );
+}
+
+#[test]
 fn only_a_replica_that_contradicts_a_majority_is_rebuilt() {
     let mut cluster = ModelCluster::new(3, 1, 0);
     cluster.create_collection(1, 3);

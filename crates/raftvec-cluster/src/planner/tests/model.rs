@@ -43,6 +43,9 @@ pub struct ModelCluster {
     /// Overrides `shard_size_mib`.
     pub sizes_mib: BTreeMap<GroupId, u64>,
     pub resident_mib: BTreeMap<GroupId, u64>,
+    pub backfill_mib: BTreeMap<GroupId, u64>,
+    pub groups_with_tenant_move: BTreeSet<GroupId>,
+    pub times_since_low_memory: BTreeMap<NodeId, Duration>,
     pub tables: BTreeMap<GroupId, TableSummary>,
     pub planned_moves: Vec<PlannedMove>,
     pub load: Arc<LoadHistory>,
@@ -82,6 +85,9 @@ impl ModelCluster {
             speeds: BTreeMap::new(),
             sizes_mib: BTreeMap::new(),
             resident_mib: BTreeMap::new(),
+            backfill_mib: BTreeMap::new(),
+            groups_with_tenant_move: BTreeSet::new(),
+            times_since_low_memory: BTreeMap::new(),
             tables: BTreeMap::new(),
             planned_moves: Vec::new(),
             load: Arc::default(),
@@ -197,6 +203,14 @@ impl ModelCluster {
                     let replicas = &mut report.extension.replicas;
                     replicas.entry(group.id).or_default().resident_mib = Some(resident_mib);
                 }
+                if let Some(&backfill_mib) = self.backfill_mib.get(&group.id) {
+                    let replicas = &mut report.extension.replicas;
+                    replicas.entry(group.id).or_default().backfill_mib = backfill_mib;
+                }
+                if self.groups_with_tenant_move.contains(&group.id) {
+                    let replica = report.extension.replicas.entry(group.id).or_default();
+                    replica.has_tenant_move = self.get_raft_voters(group)[0] == node_id;
+                }
                 let read_replica_ids = self.list_raft_read_replicas(group);
                 if !read_replica_ids.is_empty() {
                     report
@@ -216,6 +230,7 @@ impl ModelCluster {
                 }),
                 uptime: Duration::from_secs(self.time_s),
                 time_since_full: (self.full_node_id == Some(node_id)).then_some(Duration::ZERO),
+                time_since_low_memory: self.times_since_low_memory.get(&node_id).copied(),
                 report: Some(Arc::new(NodeReport {
                     memory_capacity_mib: self.memory_capacity_mib,
                     free_disk_mib: self.free_disk_mib,
