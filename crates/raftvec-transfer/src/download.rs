@@ -5,10 +5,8 @@ use std::sync::Arc;
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use raftvec_priority::yield_if_due;
-use raftvec_resources::{Reservation, get_memory_budget};
-use raftvec_snapshot::{
-    Block, Error, FileRef, HUGE_PAGE_BYTES, PartialFile, PreloadedFile, Repository, Result,
-};
+use raftvec_resources::get_memory_budget;
+use raftvec_snapshot::{Block, Error, FileRef, PartialFile, PreloadedFile, Repository, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -18,6 +16,7 @@ use crate::donor_pool::DonorPool;
 use crate::download_queue::DownloadDemand;
 use crate::executor::{TrackedExecutor, join_task};
 use crate::plan::{FileQueues, FileRequest, separate_local_files};
+use crate::preload_budget::PreloadBudget;
 use crate::protocol::DonorClient;
 use crate::{Fetcher, Progress};
 
@@ -29,9 +28,6 @@ const MAX_CONCURRENT_BLOCKS: usize = 32;
 pub(crate) const MAX_SYNCING_BYTES: usize = 16 << 20;
 /// The least that one fsync counts toward that bound.
 const MIN_SYNC_BYTES: usize = 256 << 10;
-/// Row files are preloaded below this percentage of the memory at which writes are refused. It is
-/// less than that up to which the node loads vectors.
-const MAX_PRELOADING_PERCENT: u64 = 50;
 
 /// The result of a download in which the local repository did not fail.
 #[derive(Default)]
@@ -56,12 +52,10 @@ pub(crate) async fn download_files(
 ) -> Result<DownloadOutcome> {
     let lengths = queues.iter().flatten().map(|request| request.file.length);
     progress.begin_download(lengths.fold(0, u64::saturating_add));
-    // A restore copies the preloaded files before any of them is released.
-    let derived = queues.iter().flatten().filter(|request| request.is_derived);
-    let derived_bytes = derived
-        .map(|request| request.file.length)
-        .fold(0, u64::saturating_add);
-    let fits_twice = derived_bytes <= get_memory_budget().get_unreserved_bytes() / 2;
+    let preload_budget = PreloadBudget::new(
+        queues.iter().flatten(),
+        get_memory_budget().get_optional_bytes(),
+    );
     let download = Arc::new(Download {
         repository: repository.clone(),
         pool: DonorPool::new(clients),
@@ -69,7 +63,7 @@ pub(crate) async fn download_files(
         bulk_runtime: fetcher.transport.get_bulk_runtime(),
         sync_permits: fetcher.sync_permits.clone(),
         block_memory: fetcher.block_memory.clone(),
-        preloads_files: fetcher.preloads_files && fits_twice,
+        preload_budget: (preload_budget.filter(|_| fetcher.preloads_files)).map(Arc::new),
         progress: progress.clone(),
         outcome: Mutex::default(),
         first_error: Mutex::default(),
@@ -91,20 +85,6 @@ pub(crate) async fn download_files(
     }
 }
 
-/// A replica whose vectors are in memory answers at full speed from its first query.
-fn reserve_preload(file: FileRef, is_derived: bool) -> Option<Reservation<'static>> {
-    let budget = get_memory_budget();
-    // A large copy is mapped in whole huge pages, which resource limits count.
-    let byte_count = file
-        .length
-        .checked_next_multiple_of(HUGE_PAGE_BYTES as u64)?;
-    let reservation = budget.reserve_load(byte_count).ok()?;
-    let status = budget.get_status();
-    let max_row_bytes = status.growth_limit_bytes / 100 * MAX_PRELOADING_PERCENT;
-    (is_derived || status.used_bytes + budget.get_reserved_growth_bytes() <= max_row_bytes)
-        .then_some(reservation)
-}
-
 struct Download {
     repository: Repository,
     pool: Arc<DonorPool>,
@@ -112,7 +92,7 @@ struct Download {
     bulk_runtime: Handle,
     sync_permits: Arc<Semaphore>,
     block_memory: BlockMemory,
-    preloads_files: bool,
+    preload_budget: Option<Arc<PreloadBudget>>,
     progress: Progress,
     outcome: Mutex<DownloadOutcome>,
     first_error: Mutex<Option<Error>>,
@@ -137,9 +117,7 @@ impl Download {
                 download
                     .run_unless_failed(download.fetch_file(request, &block_permits))
                     .await;
-                if download.preloads_files {
-                    download.preload_file(file, is_derived).await;
-                }
+                download.preload_file(file, is_derived).await;
             });
             join_task(AbortOnDropHandle::new(task))
         };
@@ -206,9 +184,12 @@ impl Download {
 
     /// A file that does not fit or fails to load is left to the restore.
     async fn preload_file(&self, file: FileRef, is_derived: bool) {
+        let Some(budget) = self.preload_budget.clone() else {
+            return;
+        };
         let repository = self.repository.clone();
         let preload = move || {
-            let _reservation = reserve_preload(file, is_derived)?;
+            let _reservation = budget.reserve_file(file, is_derived)?;
             repository.preload_file(&file).ok()
         };
         let result = self.executor.run(preload).await;

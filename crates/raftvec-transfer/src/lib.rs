@@ -20,6 +20,7 @@ mod lease;
 mod paced_read;
 mod pacer;
 mod plan;
+mod preload_budget;
 mod progress;
 mod protocol;
 mod rate_limit;

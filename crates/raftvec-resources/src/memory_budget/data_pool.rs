@@ -24,6 +24,13 @@ impl MemoryBudget {
         available_bytes.saturating_sub(self.get_reserved_growth_bytes())
     }
 
+    /// Returns how much of that a load may take to be faster. The rest is for the writes of the
+    /// replicas that serve meanwhile.
+    pub fn get_optional_bytes(&self) -> u64 {
+        let write_bytes = self.get_status().growth_limit_bytes / 100 * (100 - DERIVED_DATA_PERCENT);
+        self.get_unreserved_bytes().saturating_sub(write_bytes)
+    }
+
     /// Reserves memory for data that a write adds. Other nodes that will store the data too can add
     /// `peer_available_bytes`.
     pub fn reserve_growth(

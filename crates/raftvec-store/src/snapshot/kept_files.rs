@@ -15,9 +15,9 @@ pub(super) struct KeptFiles {
 }
 
 impl KeptFiles {
-    /// Returns `None` unless these and the other kept files fit into the unreserved memory twice.
+    /// Returns `None` unless these and the other kept files fit into the optional memory twice.
     pub fn reserve_bytes(byte_count: u64) -> Option<Arc<Self>> {
-        let limit = get_memory_budget().get_unreserved_bytes() / 2;
+        let limit = get_memory_budget().get_optional_bytes() / 2;
         let add_bytes = |total: u64| total.checked_add(byte_count).filter(|&sum| sum <= limit);
         let result = TOTAL_BYTE_COUNT.try_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes);
         result.ok().map(|_| Arc::new(Self { byte_count }))
