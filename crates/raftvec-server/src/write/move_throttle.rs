@@ -71,7 +71,9 @@ pub async fn throttle_selected_rows(
         return Ok(());
     }
     match &request.operation {
-        Some(Operation::DeleteByFilter(_)) => {
+        Some(operation)
+            if operation.is_replacement() || matches!(operation, Operation::DeleteByFilter(_)) =>
+        {
             let load = create_load(tenant, row_count * DELETED_ROW_BYTES);
             pay_cost(machine, tenant, load).await
         }
