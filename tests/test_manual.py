@@ -45,7 +45,9 @@ def test_guarantees_name_existing_tests():
         *ROOT.glob("tests/test_*.py"),
     ]
     source = "".join(path.read_text() for path in paths)
-    names = re.findall(r"`((?:[a-z\d]+_){3,}[a-z\d]+)`", (ROOT / "docs/reference/guarantees.md").read_text())
+    names = re.findall(
+        r"`((?:[a-z\d]+_){3,}[a-z\d]+)`", (ROOT / "docs/reference/guarantees.md").read_text()
+    )
     assert names
     assert set(names) - set(re.findall(r"(?:fn|def) (\w+)", source)) == set()
 
