@@ -1,6 +1,6 @@
 """A restart of all running nodes at once stops a shard whose three replicas run, if the catalog is down.
 
-Promise: docs/guides/operations.md: reads, writes, restarts and /readyz work without a catalog
+Promise: docs/internals/membership.md: reads, writes, restarts and /readyz work without a catalog
 leader.
 Trigger: two of the catalog's three voters are down. The other three nodes restart together.
 Cause: they cannot tell this from having been removed while they were stopped (journal 965).
