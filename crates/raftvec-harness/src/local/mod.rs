@@ -9,10 +9,11 @@ mod tls;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
-use std::{env, fs};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
 use raftvec_client::Client;
 
 pub use self::disk::DiskCopy;
@@ -24,6 +25,9 @@ use crate::wait_until;
 
 /// Bounds the wait for a node to start or stop on a loaded machine.
 const NODE_TIMEOUT: Duration = Duration::from_mins(2);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Set by `scripts/build-optimized`. An instrumented node writes no profile if it gets SIGKILL.
+const PROFILE_VARIABLE: &str = "LLVM_PROFILE_FILE";
 const JOIN_ADDRESS_COUNT: usize = 5;
 const LOG_TAIL_LINE_COUNT: usize = 40;
 
@@ -151,6 +155,19 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Sends SIGTERM to the running nodes, and blocks until they have exited or [`NODE_TIMEOUT`] expires.
+    fn terminate_nodes(&mut self) {
+        for pid in self.nodes.iter().flat_map(LocalNode::require_pid) {
+            _ = kill(pid, Signal::SIGTERM);
+        }
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        for node in &mut self.nodes {
+            while node.get_pid().is_some() && node.try_wait().is_ok() && Instant::now() < deadline {
+                thread::sleep(EXIT_POLL_INTERVAL);
+            }
+        }
+    }
+
     /// Returns the gRPC address of each node.
     pub fn list_grpc_addresses(&self) -> Vec<String> {
         self.nodes
@@ -183,8 +200,10 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         let has_exited = |node: &mut LocalNode| matches!(node.try_wait(), Ok(Some(_)));
-        if std::thread::panicking() || self.nodes.iter_mut().any(has_exited) {
+        if thread::panicking() || self.nodes.iter_mut().any(has_exited) {
             eprint!("{}", self.format_log_tails());
+        } else if env::var_os(PROFILE_VARIABLE).is_some() {
+            self.terminate_nodes();
         }
     }
 }
