@@ -332,10 +332,9 @@ impl RowSource for Generation {
         rows: &[u64],
         visit: &mut dyn FnMut(u64, &[f32]),
     ) -> std::result::Result<(), VectorReadError> {
-        let vectors = rows
-            .iter()
-            .filter_map(|&row| self.vectors.find_live_row(row));
-        self.read_located_vectors(&Vec::from_iter(vectors), visit)
+        let mut vectors = Vec::with_capacity(rows.len());
+        vectors.extend((rows.iter()).filter_map(|&row| self.vectors.find_live_row(row)));
+        self.read_located_vectors(&vectors, visit)
             .map_err(|_| VectorReadError)
     }
 }

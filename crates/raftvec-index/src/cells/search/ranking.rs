@@ -282,16 +282,16 @@ impl<'a> Ranking<'a> {
     /// returns their median estimate, or the maximum if there are none.
     pub fn take_best_rows(&mut self) -> (Vec<u64>, f32) {
         let mut refined = std::mem::take(&mut self.refined);
-        let mut best = Vec::from_iter(refined.extract_if(.., |row| self.is_best(row)));
+        let mut best = Vec::with_capacity(self.get_k());
+        best.extend(refined.extract_if(.., |row| self.is_best(row)));
         self.refined = refined;
         best.sort_unstable_by(|a, b| a.estimate.total_cmp(&b.estimate));
         let median = best
             .get(best.len() / 2)
             .map_or(f32::MAX, |row| row.estimate);
-        (
-            best.iter().filter_map(|refined| refined.row).collect(),
-            median,
-        )
+        let mut rows = Vec::with_capacity(best.len());
+        rows.extend(best.iter().filter_map(|refined| refined.row));
+        (rows, median)
     }
 
     /// Lists the remaining accepted rows whose score may exceed `limit`.
