@@ -57,6 +57,9 @@ Two real nodes ran `scale` at once, one with each build: two cores each, one ten
 
 Both were valid, with a recall of 0.994 to 0.997. The scans of cells had moved from the runtime's threads to the index's.
 
+The recall suite ran the mix at sizes that defer audits, with unused seeds. `shard` with 900,000 rows, fresh and after 20% replacements, had 0.976 as the lowest of 78 means of 500 ordinary, rare or foreign queries.
+`languages` and `subjects` with 760,000 rows had 0.983 as the lowest of 65 means of 300. Those include journal 2200's change, with which the table of 3.9 M rows had 1,512, 1,141 and 1,175 µs in its first three minutes.
+
 ## Rejected
 
 | Option | Result |
