@@ -56,3 +56,5 @@ The second change gains only on a saturated node. **The failures compare nothing
 **A wrong start.** The first runs failed at 65% CPU. Linux's autogroups gave compilers of other terminal sessions a full share of the nodes' cores, despite `SCHED_IDLE`.
 
 **Roofline.** A returned node cannot cost less than a survivor, 64 to 70% here. It now takes 79 to 86%, and the difference is the index work that its snapshot lacks.
+
+**Open.** The whole of `peak` was not run with these changes. The saturation of the survivors that 2110 saw in a return with disks was not reproduced, and neither were the planner's moves.
