@@ -2,7 +2,6 @@
 
 A vector is the sum of a language's offset and a passage's content. MINORITY_SHARE of the queries
 paraphrase a passage in another language, and the table has more languages than it can have regions.
-A last batch of only paraphrases shows the misses of a shift before the audits have sampled it.
 With --control there are four languages, which the table detects as regions.
 The low --graph-threshold stands for a table that is large enough to prefer its graph.
 """
@@ -15,7 +14,7 @@ from harness.script import IS_CONTROL, run_script, wait_until
 COLLECTION, MIN_RECALL, K = "/collections/c", 0.95, 4
 DIMENSION, LANGUAGE_COUNT, PASSAGE_COUNT = 128, 4 if IS_CONTROL else 100, 200_000
 POOL_SIZE, BATCH_SIZE, BATCH_COUNT = 800, 20, 1_000
-MINORITY_SHARE, NEW_BATCH_SIZE = 0.05, 300
+MINORITY_SHARE = 0.05
 rng = np.random.default_rng(1)
 
 
@@ -50,29 +49,20 @@ def find_violations():
         np.save(cluster.root / "vectors.npy", vectors)
         cluster.check_command(0, "import", "c", cluster.root / "vectors.npy", "--first-id=0")
         wait_until(lambda: cluster.call(0, "GET", COLLECTION)["status"] == "green", 200)
-
-        def measure_recalls(is_paraphrase):
-            """Send one batch, and return the recall of each of its paraphrases."""
-            indexes = rng.integers(POOL_SIZE, size=len(is_paraphrase)) + POOL_SIZE * is_paraphrase
+        for _ in range(BATCH_COUNT):
+            is_paraphrase = rng.random(BATCH_SIZE) < MINORITY_SHARE
+            indexes = rng.integers(POOL_SIZE, size=BATCH_SIZE) + POOL_SIZE * is_paraphrase
             body = {"searches": [{"query": queries[i].tolist(), "limit": K} for i in indexes]}
             results = cluster.call(0, "POST", f"{COLLECTION}/points/query/batch", body)
-            return [
+            recalls += [
                 len({hit["id"] for hit in result["points"]} & expected_ids[index]) / K
                 for index, result in zip(indexes, results)
                 if index >= POOL_SIZE
             ]
-
-        for _ in range(BATCH_COUNT):
-            recalls += measure_recalls(rng.random(BATCH_SIZE) < MINORITY_SHARE)
-        new_recalls = measure_recalls(np.full(NEW_BATCH_SIZE, True))
     # The first half lets the audits adapt.
-    means = {"minority": np.mean(recalls[len(recalls) // 2 :]), "batch": np.mean(new_recalls)}
-    print(means)
-    return [
-        f"{name} of paraphrases: {recall=:.3f} is under {MIN_RECALL}"
-        for name, recall in means.items()
-        if recall < MIN_RECALL
-    ]
+    recall = np.mean(recalls[len(recalls) // 2 :])
+    print(f"paraphrases: {recall=:.3f}")
+    return [f"paraphrases: {recall=:.3f} is under {MIN_RECALL}"] if recall < MIN_RECALL else []
 
 
 run_script(find_violations)

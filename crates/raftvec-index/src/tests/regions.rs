@@ -22,21 +22,23 @@ struct Corpus {
 }
 
 impl Corpus {
-    /// The rows have the first three of four languages.
-    fn new(metric: Metric, seed: u64) -> Self {
+    /// One further language has no rows.
+    fn new(metric: Metric, language_count: usize, seed: u64) -> Self {
         let (mut generator, fixture) = (
             Generator::new(DIMENSION, seed),
             Fixture::with_cells(DIMENSION, metric),
         );
         fixture.index.set_graph_threshold(4096);
         let mut corpus = Self {
-            offsets: sample_directions(&mut generator, 4, 0.0),
+            offsets: sample_directions(&mut generator, language_count + 1, 0.0),
             contents: Vec::new(),
             languages: Vec::new(),
             generator,
             fixture,
         };
-        corpus.append_passages(Vec::from_iter((0..ROW_COUNT).map(|row| row % 3)));
+        corpus.append_passages(Vec::from_iter(
+            (0..ROW_COUNT).map(|row| row % language_count),
+        ));
         corpus
     }
 
@@ -93,7 +95,7 @@ impl Corpus {
 #[test]
 fn rare_paraphrases_are_found_also_after_a_restart_and_in_a_new_small_language() {
     for seed in list_seeds(1) {
-        let mut corpus = Corpus::new(Metric::Cosine, seed);
+        let mut corpus = Corpus::new(Metric::Cosine, 3, seed);
         corpus.assert_paraphrases_are_found(0, 1.0);
         corpus.fixture = corpus.fixture.reload();
         corpus.fixture.index.set_graph_threshold(4096);
@@ -107,10 +109,28 @@ fn rare_paraphrases_are_found_also_after_a_restart_and_in_a_new_small_language()
 
 #[test]
 fn rare_paraphrases_of_any_norm_are_found_with_dot() {
-    let mut corpus = Corpus::new(Metric::Dot, 2);
+    let mut corpus = Corpus::new(Metric::Dot, 3, 2);
     for query_norm in [0.01, 100.0] {
         corpus.assert_paraphrases_are_found(0, query_norm);
     }
+}
+
+/// A known issue: the audits need several samples of a new kind of query. See journal/2200-regions.md.
+#[test]
+#[should_panic(expected = "the first paraphrases have recall=")]
+fn first_paraphrases_are_found_among_a_hundred_languages() {
+    let mut corpus = Corpus::new(Metric::Cosine, 100, 4);
+    for (index, content) in (0..).zip(sample_directions(&mut corpus.generator, 5000, 0.6)) {
+        let query = corpus.embed_passage(index % 100, &content);
+        corpus.fixture.search(&query, 1, None);
+    }
+    let translate_row = |row: usize| corpus.embed_passage((row + 1) % 100, &corpus.contents[row]);
+    let queries = Vec::from_iter((0..50).map(translate_row));
+    let recall = corpus.fixture.measure_recall(&queries, 1, None);
+    assert!(
+        recall >= MIN_RECALL,
+        "the first paraphrases have recall={recall}"
+    );
 }
 
 #[test]
