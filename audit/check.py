@@ -8,16 +8,19 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from audit import aliases, hybrid, recall, shard_keys
+from audit.cluster import PROXY_HOST
 from audit.model import (
     SMALL_ITEM_COUNT,
     Json,
     KeyRange,
+    Violation,
     apply_operation,
     build_vectors,
     list_key_ranges,
 )
 
-Violation = tuple[str, str]
+BUG_STATUSES = {400, 404, 409, 500, 501}
 
 
 class RangeChecker:
@@ -57,7 +60,8 @@ class RangeChecker:
                 self.add_violation("duplicate_or_foreign_item", read, str(point))
                 continue
             values[key] = [payload["stamp"], payload["edit"]]
-            self.versions[key].add((max(values[key]), point["version"]))
+            if "version" in point:
+                self.versions[key].add((max(values[key]), point["version"]))
             vectors = build_vectors(point["id"], payload["stamp"])
             if point["vector"] != vectors:
                 self.add_violation("wrong_vector", read, str(point))
@@ -123,7 +127,7 @@ class RangeChecker:
             self.backup_intervals[read["backup"]].append((earliest, latest))
 
 
-def check_event(event: Json) -> str | None:
+def check_event(event: Json) -> str | None:  # noqa: PLR0911
     """Returns the name of the check that `event` fails by itself, if any."""
     if event["type"] == "violation":
         return str(event["check"])
@@ -131,8 +135,10 @@ def check_event(event: Json) -> str | None:
         return "no_recovery"
     if event["type"] == "purge" and event["files"]:
         return "purged_text_on_disk"
+    if event["type"] == "failed_read" and ("backup" in event or event["status"] in BUG_STATUSES):
+        return "read_failed"
     if event["type"] == "retry":
-        if event["attempts"][0][2] in {400, 404, 409, 500}:
+        if event["attempts"][0][2] in BUG_STATUSES:
             return "retry_failed"
         if event.get("affected_count", event["expected_count"]) != event["expected_count"]:
             return "retry_has_another_answer"
@@ -142,6 +148,8 @@ def check_event(event: Json) -> str | None:
 def check_history(events: list[Json]) -> list[Violation]:
     """Returns all violations in `events`."""
     violations = [(check, str(event)) for event in events if (check := check_event(event))]
+    for module in (aliases, hybrid, recall, shard_keys):
+        violations += module.check_events(events)
     intervals: dict[int, list[tuple[float, float]]] = defaultdict(list)
     for key_range in list_key_ranges():
         own = [event for event in events if event.get("range") == key_range.name]
@@ -169,14 +177,18 @@ def get_count_label(event: Json) -> str:
     """Returns the label under which the summary counts `event`."""
     label = str(event["type"])
     if "backup" in event:
-        return f"{label}:restored"
+        return f"{label}:restored_{event['source']}"
+    if label == "read":
+        return f"read:{event['api']}{':proxy' if event['host'] == PROXY_HOST else ''}"
     if label == "admin":
         is_move = event["path"].endswith("move-tenant") and event["status"] == 200
         return "move" if is_move else label
     if label == "write" and event["outcome"] == "acknowledged":
         kind = event["operation"]["kind"]
-        return f"write:{kind if kind in {'bulk_edit', 'bulk_delete'} else 'acknowledged'}"
-    detail = event.get("outcome", event.get("name", event.get("is_complete")))
+        return f"write:{kind if kind in {'bulk_edit', 'bulk_delete'} else event['api']}"
+    detail = next(
+        (event[k] for k in ("outcome", "name", "is_complete", "status") if k in event), None
+    )
     return label if detail is None else f"{label}:{detail}"
 
 

@@ -6,7 +6,7 @@ import random
 import time
 import uuid
 
-from audit.cluster import Cluster, Response
+from audit.cluster import Cluster
 from audit.model import (
     COLLECTION_PATH,
     DELETED_TENANTS,
@@ -14,6 +14,7 @@ from audit.model import (
     SMALL_ITEM_COUNT,
     Json,
     KeyRange,
+    Response,
     apply_operation,
     build_filter,
     build_request,
@@ -34,6 +35,7 @@ class Writer:
         self.acknowledged: list[Json] = []
         self.last_acknowledged_start = 0.0
         self.last_edit_stamp = -1
+        self.is_native = key_range.name.endswith("w1")
 
     def choose_operation(self, stamp: int) -> Json:
         """Returns a random operation, or the next one of a bulk range's cycle."""
@@ -53,7 +55,10 @@ class Writer:
         all_ids = range(key_range.first_id, key_range.first_id + SMALL_ITEM_COUNT)
         kind, group = generator.choice(SMALL_KINDS), generator.randrange(GROUP_COUNT)
         ids = generator.sample(all_ids, generator.randint(1, 5))
-        if kind.startswith("filtered"):
+        if self.workload.cluster.has_new_release and generator.random() < 0.1:
+            kind, ids = "replacement", [n for n in all_ids if n % GROUP_COUNT == group]
+            ids = generator.sample(ids, generator.randint(1, 3))
+        elif kind.startswith("filtered"):
             ids = [item_id for item_id in all_ids if item_id % GROUP_COUNT == group]
         elif kind == "edit":
             existing = [item_id for item_id in ids if str(item_id) in self.state]
@@ -64,17 +69,18 @@ class Writer:
         """Sends `write` to a random host, sometimes with a timeout that interrupts it."""
         workload = self.workload
         method, path, body = build_request(self.key_range, write["operation"])
-        host = workload.generator.choice(workload.cluster.hosts)
+        host = workload.cluster.choose_host(workload.generator, write["api"])
         timeout_s = workload.generator.choice([0.01, 0.05, 1, 1, 2, 2, 2, 6, 6, 6])
         headers = {"Idempotency-Key": key}
         if self.token:
             headers["x-raftvec-session"] = self.token
         response = await workload.cluster.send_request(
-            host, method, path, body or None, headers=headers, timeout_s=timeout_s
+            host, method, path, body or None, headers=headers, timeout_s=timeout_s, api=write["api"]
         )
         write["attempts"].append([time.time(), host, response.status, response.get_error()])
         if response.status == 200:
             result = response.body["result"]
+            result = result[0] if isinstance(result, list) else result
             write["affected_count"] = result["affected_count"] if isinstance(result, dict) else None
         return response
 
@@ -82,6 +88,10 @@ class Writer:
         """Sends a new write. It is abandoned only if its first attempt is refused."""
         write: Json = {"operation": operation, "key": str(uuid.uuid4()), "attempts": []}
         write |= {"range": self.key_range.name, "start": time.time(), "outcome": "unknown"}
+        cluster, generator = self.workload.cluster, self.workload.generator
+        needs_http = operation["kind"] in {"tenant_deletion", "bulk_load"}
+        api = cluster.choose_api(generator, is_native=self.is_native)
+        write["api"] = "http" if needs_http else api
         try:
             while (response := await self.send_attempt(write, write["key"])).status != 200:
                 is_refused = response.status == 503 or 400 <= response.status < 500
@@ -100,7 +110,7 @@ class Writer:
         """Sends an acknowledged write again, which must have no effect."""
         generator = self.workload.generator
         original = generator.choice(self.acknowledged[-generator.choice([3, 30, 3000]) :])
-        retry: Json = {"operation": original["operation"], "attempts": []}
+        retry: Json = {"operation": original["operation"], "attempts": [], "api": original["api"]}
         key = str(uuid.uuid4()) if self.workload.plants_violation else original["key"]
         await self.send_attempt(retry, key)
         self.workload.cluster.record_event(
@@ -158,9 +168,16 @@ class Workload:
         path, body, event = self.build_read(writer, kind)
         event |= {"range": writer.key_range.name, "host": host, "start": time.time(), **fields}
         path = event.get("collection_path", COLLECTION_PATH) + path
-        if "max_staleness_ms" in event:
-            path += f"?max_staleness_ms={event['max_staleness_ms']}"
-        response = await self.cluster.send_request(host, "POST", path, body, headers=headers)
+        api = event.setdefault("api", "http")
+        response = await self.cluster.send_request(
+            host,
+            "POST",
+            path,
+            body,
+            headers=headers,
+            api=api,
+            max_staleness_ms=event.get("max_staleness_ms"),
+        )
         if response.status == 200:
             self.cluster.record_event("read", result=response.body["result"], **event)
         else:
@@ -171,20 +188,23 @@ class Workload:
     async def run_reads(self, session: int, fixed_host: str | None) -> None:
         """Reads as one session, through `fixed_host` or else through random hosts."""
         generator, token = self.generator, ""
-        writer = self.writers[0]
+        writer, is_native = self.writers[0], fixed_host is None and session % 2 == 0
         while await self.is_active.wait():
-            host = fixed_host or generator.choice(self.cluster.hosts)
+            api = self.cluster.choose_api(generator, is_native=is_native)
+            host = fixed_host or self.cluster.choose_host(generator, api)
             if generator.random() < 0.4:
                 writer = generator.choice(self.writers)
             headers: dict[str, str] = {}
-            fields: Json = {"session": session}
-            if host != self.cluster.proxy_host and generator.random() < 0.4:
+            fields: Json = {"session": session, "api": api}
+            if host != self.cluster.proxy_host and not is_native and generator.random() < 0.4:
                 headers["x-raftvec-routing"] = "local"
             uses_token = bool(token) and generator.random() < 0.6
             if uses_token:
                 headers["x-raftvec-session"] = token
                 fields["max_staleness_ms"] = generator.choice([300, 2000, 60000, 60000])
-                if writer.token and generator.random() < 0.5:
+                if api == "qdrant":
+                    fields["max_staleness_ms"] = 2000
+                if writer.token and writer.is_native == is_native and generator.random() < 0.5:
                     headers["x-raftvec-session"] += "," + writer.token
                     fields["token_write_count"] = len(writer.acknowledged)
             fields["is_in_session"] = uses_token or not token

@@ -1,38 +1,31 @@
-"""Local node processes, the HTTP transport and the history file."""
+"""Local processes, the choice of a transport, and the history file."""
 
 import asyncio
 import json
+import os
+import random
 import shutil
 import signal
-import socket
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
 
-from audit.model import Json
+from audit.machines import Machine, run_tool
+from audit.model import Json, Request, Response
+from audit.transports import GrpcClient
 
-HTTP_PORT, GRPC_PORT, PEER_PORT = 21333, 21334, 21335
-
-
-@dataclass
-class Response:
-    """An HTTP response. `status` is 0 after a timeout or a connection error."""
-
-    status: int
-    body: Json = field(default_factory=dict)
-    token: str = ""
-
-    def get_error(self) -> str:
-        """Returns the error code and message, or an empty string for a success."""
-        return "" if self.status == 200 else json.dumps(self.body.get("status"))[:400]
+HTTP_PORT, GRPC_PORT, PEER_PORT = 22333, 22334, 22335
+SUBNET = "127.250.0"
+CLIENT_HOST = f"{SUBNET}.98"
+PROXY_HOST = f"{SUBNET}.99"
 
 
 @dataclass
 class Node:
-    """One node, with a loopback address of its own."""
+    """One node, on a machine of its own."""
 
     name: str
     rack: str
@@ -40,6 +33,7 @@ class Node:
     binary: Path
     data_directory: Path
     runtime_directory: Path
+    machine: Machine
     process: asyncio.subprocess.Process | None = None
     options: tuple[str, ...] = ()
 
@@ -62,31 +56,40 @@ async def wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float)
 class Cluster:
     """Starts and stops nodes, sends requests, and records events."""
 
-    def __init__(self, directory: Path, subnet: str, racks: list[str], binary: Path) -> None:
-        """Creates one node for each element of `racks`, and fails if an address is in use."""
+    def __init__(self, directory: Path, racks: list[str], binary: Path) -> None:
+        """Creates one machine and node for each element of `racks`."""
         directory.mkdir(parents=True)
         self.directory = directory
-        self.runtime_root = Path("/dev/shm") / f"raftvec-audit-{subnet}"  # noqa: S108
+        runtime_root = directory / "runtime"
+        runtime_root.mkdir()
+        run_tool("mount", "-t", "tmpfs", "tmpfs", runtime_root)
         self.history = (directory / "history.jsonl").open("w", buffering=1)
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
-        self.nodes = [
-            Node(
-                f"n{n}",
-                rack,
-                f"{subnet}.{n}",
-                binary,
-                directory / f"n{n}",
-                self.runtime_root / f"n{n}",
-            )
-            for n, rack in enumerate(racks, 1)
-        ]
-        self.proxy_host = f"{subnet}.99"
+        self.grpc = GrpcClient(runtime_root, GRPC_PORT)
+        self.nodes = []
+        for number, rack in enumerate(racks, 1):
+            name, host = f"n{number}", f"{SUBNET}.{number}"
+            machine = Machine(directory, name, host)
+            directories = (machine.volume / "data", runtime_root / name)
+            self.nodes.append(Node(name, rack, host, binary, *directories, machine))
+        self.proxy_host = PROXY_HOST
+        run_tool("ip", "address", "add", f"{PROXY_HOST}/24", "dev", "audit0", "scope", "global")
         self.proxy: asyncio.subprocess.Process | None = None
         self.hosts = [node.host for node in self.nodes]
         self.disk_change_count = 0
-        for host in [*self.hosts, self.proxy_host]:
-            for port in (HTTP_PORT, GRPC_PORT, PEER_PORT):
-                socket.create_server((host, port)).close()
+        self.has_new_release = False
+        self.node_options: list[str] = []
+        self.environment = {k: v for k, v in os.environ.items() if not k.startswith("AWS_")}
+
+    def choose_api(self, generator: random.Random, *, is_native: bool | None = None) -> str:
+        """Returns `native`, `http` or `qdrant`. Only the last two share session tokens."""
+        if is_native or (is_native is None and generator.random() < 1 / 3):
+            return "native"
+        return generator.choice(["http", "qdrant"]) if self.has_new_release else "http"
+
+    def choose_host(self, generator: random.Random, api: str) -> str:
+        """Returns a node or the proxy, which lacks the native API."""
+        return generator.choice(self.hosts[: len(self.nodes)] if api == "native" else self.hosts)
 
     def record_event(self, event_type: str, **fields: object) -> None:
         """Appends an event to the history. `end` is the current Unix time unless it is given."""
@@ -101,8 +104,17 @@ class Cluster:
         *,
         headers: dict[str, str] | None = None,
         timeout_s: float = 6,
+        api: str = "http",
+        max_staleness_ms: int | None = None,
     ) -> Response:
         """Sends one request, without retries."""
+        request = Request(method, path, body, headers or {}, timeout_s, max_staleness_ms)
+        if api == "native":
+            return await self.grpc.send_native_call(host, request)
+        if api == "qdrant":
+            return await self.grpc.send_qdrant_call(host, request)
+        if max_staleness_ms is not None:
+            path += f"?max_staleness_ms={max_staleness_ms}"
         try:
             async with self.http.request(
                 method,
@@ -123,12 +135,17 @@ class Cluster:
         with (self.directory / f"{log_name}.log").open("a") as log:
             # Without its own session, a paused node gets SIGHUP when the caller's shell exits.
             return await asyncio.create_subprocess_exec(
-                *map(str, command), stdout=log, stderr=log, start_new_session=True
+                *map(str, command),
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                env=self.environment,
+                cwd=self.directory,
             )
 
-    async def run_command(self, *command: object) -> bool:
+    async def run_command(self, *command: object, log_name: str = "commands") -> bool:
         """Returns whether `command` succeeded within 90 s."""
-        process = await self.spawn_process("commands", *command)
+        process = await self.spawn_process(log_name, *command)
         try:
             return await asyncio.wait_for(process.wait(), 90) == 0
         except TimeoutError:
@@ -145,6 +162,7 @@ class Cluster:
                 self.record_event("process", action="start", node=node.name)
                 node.process = await self.spawn_process(
                     node.name,
+                    *node.machine.command_prefix,
                     node.binary,
                     "serve",
                     f"--name={node.name}",
@@ -155,14 +173,16 @@ class Cluster:
                     f"--grpc-addr={node.host}:{GRPC_PORT}",
                     f"--peer-addr={node.host}:{PEER_PORT}",
                     f"--join={seeds}",
+                    *self.node_options,
                     *node.options,
                 )
 
     async def start_proxy(self, binary: Path) -> None:
         """Starts a proxy and adds it to the hosts that clients use."""
         seeds = ",".join(f"{node.host}:{GRPC_PORT}" for node in self.nodes[:3])
-        address = f"--http-addr={self.proxy_host}:{HTTP_PORT}"
-        self.proxy = await self.spawn_process("proxy", binary, "proxy", f"--seeds={seeds}", address)
+        options = [f"--seeds={seeds}", f"--http-addr={PROXY_HOST}:{HTTP_PORT}"]
+        options.append(f"--grpc-addr={PROXY_HOST}:{GRPC_PORT}")
+        self.proxy = await self.spawn_process("proxy", binary, "proxy", *options)
         self.hosts.append(self.proxy_host)
 
     async def stop_nodes(
@@ -182,11 +202,40 @@ class Cluster:
             if reboot:
                 shutil.rmtree(node.runtime_directory, ignore_errors=True)
 
+    async def cut_power(self, *nodes: Node) -> None:
+        """Stops `nodes` without closing their connections, and discards their unsynced writes."""
+        for node in nodes:
+            (node.machine.volume / "unsynced").write_text("unsynced")
+            node.send_signal(signal.SIGSTOP)
+        for node in nodes:
+            node.machine.shut_down_volume()
+        for node in nodes:
+            node.machine.block_hosts([*self.hosts, CLIENT_HOST])
+        await self.stop_nodes(*nodes, reboot=True)
+        for node in nodes:
+
+            async def unmount_volume(volume: Path = node.machine.volume) -> bool:
+                return await self.run_command("umount", volume, log_name="umount")
+
+            # The node's child process holds its files for a moment longer.
+            if not await wait_until(unmount_volume, 30):
+                message = f"volume {node.machine.volume} is still in use after 30 s"
+                raise TimeoutError(message)
+            node.machine.mount_volume()
+            node.machine.block_hosts([])
+            path = node.machine.volume / "unsynced"
+            has_survived = path.exists() and path.stat().st_size > 0
+            path.unlink(missing_ok=True)
+            outcome = "kept_unsynced_file" if has_survived else "lost_unsynced_file"
+            self.record_event("power_loss", node=node.name, outcome=outcome)
+
     async def close_cluster(self) -> None:
-        """Stops all processes and deletes the runtime directories."""
+        """Stops all processes. The mounts end with this process's namespace."""
         await self.stop_nodes(*self.nodes)
-        if self.proxy:
+        if self.proxy and self.proxy.returncode is not None:
+            detail = f"the proxy exited with {self.proxy.returncode}"
+            self.record_event("violation", check="unexpected_exit", detail=detail)
+        elif self.proxy:
             self.proxy.kill()
             await self.proxy.wait()
         await self.http.close()
-        shutil.rmtree(self.runtime_root, ignore_errors=True)

@@ -1,14 +1,17 @@
 """Fault sequences. Each damages at most one disk, and ends with all nodes started."""
 
 import asyncio
+import os
 import random
 import shutil
 import signal
 import time
 from pathlib import Path
 
+from audit.bucket import Bucket
 from audit.clients import Workload
-from audit.cluster import Node, wait_until
+from audit.cluster import CLIENT_HOST, Node, wait_until
+from audit.recall import RecallClient
 
 RECOVERY_TIMEOUT_S = 60
 
@@ -16,10 +19,12 @@ RECOVERY_TIMEOUT_S = 60
 class Injector:
     """Injects faults, and records each recovery that the documentation promises."""
 
-    def __init__(self, workload: Workload, seed: int) -> None:
+    def __init__(
+        self, workload: Workload, seed: int, recall_client: RecallClient, bucket: Bucket
+    ) -> None:
         """`seed` selects the faults and their nodes."""
         self.workload, self.cluster = workload, workload.cluster
-        self.nodes = self.cluster.nodes
+        self.nodes, self.recall_client, self.bucket = self.cluster.nodes, recall_client, bucket
         self.generator = random.Random(seed)
         self.pre_upgrade_node: Node | None = None
         # A catalog of three or five voters demotes after 15 s, and a shard after 1 s.
@@ -68,6 +73,8 @@ class Injector:
         shutil.rmtree(node.data_directory)
         if restores_copy:
             node.data_directory.with_suffix(".copy").rename(node.data_directory)
+        # A later power loss must not undo this change.
+        await self.cluster.run_command("sync", "--file-system", node.machine.volume)
         self.cluster.record_event("process", action="damage", node=node.name, copy=restores_copy)
 
     async def inject_kill(self) -> None:
@@ -88,6 +95,100 @@ class Injector:
             await self.sleep_randomly(4)
             for node in nodes:
                 node.send_signal(signal.SIGCONT)
+
+    async def inject_power_loss(self) -> None:
+        """Cuts the power of any number of nodes, and often again during their recovery."""
+        nodes = self.generator.sample(
+            self.nodes, self.generator.choice([1, 2, 4, 6, 6]) * len(self.nodes) // 6 or 1
+        )
+        for _ in range(self.generator.randint(1, 2)):
+            await self.cluster.cut_power(*nodes)
+            await self.cluster.start_nodes(*nodes)
+            await self.sleep_randomly(3)
+
+    async def inject_partition(self) -> None:
+        """Separates one to three nodes, twice: in one or both directions, or from only some."""
+        for _ in range(2):
+            nodes, count = (
+                self.generator.sample(self.nodes, len(self.nodes)),
+                self.generator.randint(1, 3),
+            )
+            kind = self.generator.choice(
+                ["both", "both", "outbound", "inbound", "partial", "clients"]
+            )
+            inside, outside = nodes[:count], nodes[count + (kind == "partial") :]
+            self.cluster.record_event("partition", name=kind, nodes=[node.name for node in inside])
+            for node in inside if kind != "inbound" else []:
+                hosts = [CLIENT_HOST, self.cluster.proxy_host] if kind == "clients" else []
+                node.machine.block_hosts(hosts or [other.host for other in outside])
+            for node in outside if kind not in {"outbound", "clients"} else []:
+                node.machine.block_hosts([other.host for other in inside])
+            await asyncio.sleep(self.generator.uniform(2, 7))
+            for node in nodes:
+                node.machine.block_hosts([])
+            self.cluster.record_event("process", action="heal")
+            await self.sleep_randomly(2)
+
+    async def inject_full_disk(self) -> None:
+        """Fills one to three disks for 6 s, and restarts one of their nodes meanwhile."""
+        nodes = self.generator.sample(self.nodes, self.generator.randint(1, 3))
+        for node in nodes:
+            free_bytes = shutil.disk_usage(node.machine.volume).free
+            length = free_bytes - self.generator.choice([0, 1, 30]) * 2**20
+            await self.cluster.run_command(
+                "fallocate", f"--length={length}", node.machine.volume / "filler"
+            )
+        await asyncio.sleep(3)
+        await self.cluster.stop_nodes(nodes[0])
+        await self.cluster.start_nodes(nodes[0])
+        await asyncio.sleep(3)
+        for node in nodes:
+            (node.machine.volume / "filler").unlink()
+
+    async def inject_corruption(self) -> None:
+        """Inverts one byte in each of 20 files of a stopped node."""
+        node = self.generator.choice(self.nodes)
+        await self.cluster.stop_nodes(node, reboot=self.generator.random() < 0.5)
+        self.cluster.disk_change_count += 1
+        paths = sorted(
+            p for p in node.data_directory.rglob("*") if p.is_file() and p.stat().st_size
+        )
+        paths = self.generator.sample(paths, min(20, len(paths)))
+        for path in paths:
+            with path.open("r+b") as file:
+                offset = self.generator.randrange(path.stat().st_size)
+                byte = os.pread(file.fileno(), 1, offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 255]), offset)
+        self.cluster.record_event(
+            "process", action="corrupt", node=node.name, paths=list(map(str, paths))
+        )
+
+    async def inject_bucket_outage(self) -> None:
+        """Pauses the S3 server while a node with an empty disk recovers."""
+        self.bucket.send_signal(signal.SIGSTOP)
+        await self.inject_wipe()
+        await self.cluster.start_nodes(*self.nodes)
+        await self.expect_recovery("empty disk without the bucket", needs_all_replicas=True)
+        self.bucket.send_signal(signal.SIGCONT)
+
+    async def inject_overload(self) -> None:
+        """Sends more queries than the nodes can answer, and kills a node meanwhile."""
+        async with self.recall_client.send_query_batches(96):
+            await asyncio.sleep(4)
+            node = self.generator.choice(self.nodes)
+            await self.cluster.stop_nodes(node)
+            await self.cluster.start_nodes(node)
+            await asyncio.sleep(4)
+
+    async def inject_warm_up(self) -> None:
+        """Restarts three nodes in turn while their peers are busy with queries."""
+        async with self.recall_client.send_query_batches(4):
+            for node in self.generator.sample(self.nodes, 3):
+                await asyncio.sleep(2)
+                number = self.generator.choice([signal.SIGTERM, signal.SIGKILL])
+                await self.cluster.stop_nodes(node, number=number)
+                await self.cluster.start_nodes(node)
+                await self.expect_recovery("restart under load", needs_all_replicas=True)
 
     async def inject_wipe(self) -> None:
         """Empties one disk."""
@@ -145,9 +246,9 @@ class Injector:
         await asyncio.sleep(5)
 
     async def inject_power_loss_with_lost_node(self) -> None:
-        """Reboots all nodes, of which one does not return, and runs `cluster recover`."""
+        """Cuts the power of all nodes, of which one does not return, and runs `cluster recover`."""
         _, *others = self.generator.sample(self.nodes, len(self.nodes))
-        await self.cluster.stop_nodes(*self.nodes, reboot=True)
+        await self.cluster.cut_power(*self.nodes)
         await self.cluster.start_nodes(*others)
         await asyncio.sleep(5)
         response = await self.cluster.send_request(
@@ -213,7 +314,7 @@ class Injector:
             await self.cluster.start_nodes(node)
             await self.expect_recovery("upgrade", needs_all_replicas=True)
             if node is others[2]:
-                await self.run_faults(25, ["kill", "old_disk", "wipe"])
+                await self.run_faults(25, ["kill", "old_disk", "wipe", "partition", "power_loss"])
             if node is others[-1]:
                 await self.copy_disk(first)
                 self.pre_upgrade_node = first

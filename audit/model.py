@@ -1,14 +1,47 @@
 """Sequential model of a key range: the items of one tenant that one writer owns."""
 
-from dataclasses import dataclass
+import json
+from dataclasses import dataclass, field
 from typing import Any
 
 Json = dict[str, Any]
+# The name of a check, and the details of its failure.
+Violation = tuple[str, str]
 SMALL_ITEM_COUNT = 12
 GROUP_COUNT = 3
 COLLECTION_PATH = "/collections/audit"
 ADMIN_PATH = "/raftvec" + COLLECTION_PATH
 DELETED_TENANTS = ["t8", "t9"]
+
+
+@dataclass
+class Request:
+    """A request in the form of the HTTP API."""
+
+    method: str
+    path: str
+    body: Json | None
+    headers: dict[str, str]
+    timeout_s: float
+    max_staleness_ms: int | None
+
+    def split_path(self) -> tuple[str, str]:
+        """Returns the collection's name, and the route, such as `PUT points`."""
+        collection, suffix = self.path.removeprefix("/collections/").split("/", 1)
+        return collection, f"{self.method} {suffix}"
+
+
+@dataclass
+class Response:
+    """An HTTP response. `status` is 0 after a timeout or a connection error."""
+
+    status: int
+    body: Json = field(default_factory=dict)
+    token: str = ""
+
+    def get_error(self) -> str:
+        """Returns the error code and message, or an empty string for a success."""
+        return "" if self.status == 200 else json.dumps(self.body.get("status"))[:400]
 
 
 @dataclass(frozen=True)
@@ -47,8 +80,10 @@ def apply_operation(state: Json, operation: Json) -> Json:
     if kind in {"bulk_delete", "tenant_deletion"}:
         return {}
     result = dict(state)
+    if kind == "replacement":
+        result = {k: v for k, v in state.items() if int(k) % GROUP_COUNT != operation["group"]}
     for key in map(str, operation["ids"]):
-        if kind == "upsert" or (kind == "insert" and key not in state):
+        if kind in {"upsert", "replacement"} or (kind == "insert" and key not in state):
             result[key] = [stamp, 0]
         elif kind in {"delete", "filtered_delete"}:
             result.pop(key, None)
@@ -74,6 +109,13 @@ def build_request(key_range: KeyRange, operation: Json) -> tuple[str, str, Json]
     body: Json = {"shard_key": key_range.tenant}
     if kind == "tenant_deletion":
         return "DELETE", f"{ADMIN_PATH}/tenants/{key_range.tenant}", {}
+    if kind == "replacement":
+        steps = {"delete": "filtered_delete", "upsert": "upsert"}
+        operations = [
+            {name: build_request(key_range, {**operation, "kind": step})[2]}
+            for name, step in steps.items()
+        ]
+        return "POST", COLLECTION_PATH + "/points/batch", {"operations": operations}
     if kind in {"upsert", "insert", "bulk_load"}:
         ids = operation.get("ids") or range(
             operation["first_id"], operation["first_id"] + operation["count"]

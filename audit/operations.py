@@ -2,14 +2,20 @@
 
 import asyncio
 import itertools
+import re
 import time
 import uuid
+from datetime import UTC, datetime
 from pathlib import Path
 
-from audit import migration
+from audit import hybrid, migration
+from audit.bucket import BUCKET_URL
 from audit.clients import Workload
-from audit.cluster import HTTP_PORT, Response, wait_until
-from audit.model import ADMIN_PATH, COLLECTION_PATH, Json, build_vectors
+from audit.cluster import HTTP_PORT, wait_until
+from audit.model import ADMIN_PATH, COLLECTION_PATH, Json, Response, build_vectors
+
+CONTINUOUS_URL = f"{BUCKET_URL}/continuous"
+POINT_TOLERANCE_S = 0.002
 
 
 class Operator:
@@ -51,12 +57,13 @@ class Operator:
             await self.send_request("POST", path + "/move-tenant", body)
 
     async def run_all_moves(self) -> None:
-        """Moves the tenants of both collections."""
+        """Moves the tenants of three collections."""
         ranges = [writer.key_range for writer in self.workload.writers]
         limits = {entry.tenant: 1 if entry.is_on_one_shard else 3 for entry in ranges}
         await asyncio.gather(
             self.run_moves(ADMIN_PATH, 3, limits),
             self.run_moves(migration.ADMIN_PATH, 2, dict.fromkeys(migration.TENANTS, 3)),
+            self.run_moves(hybrid.ADMIN_PATH, 3, hybrid.MAX_PART_COUNTS),
         )
 
     async def run_placement(self, replication_factors: list[int]) -> None:
@@ -70,33 +77,87 @@ class Operator:
             await asyncio.sleep(30)
 
     async def run_backups(self) -> None:
-        """Takes backups, each in a directory of its own."""
-        for index in itertools.count():
+        """Adds backups to a directory and, if there is one, to a bucket."""
+        sources = {"directory": str(self.cluster.directory / "backups")}
+        if "AWS_ACCESS_KEY_ID" in self.cluster.environment:
+            sources["bucket"] = f"{BUCKET_URL}/manual"
+        for index, (source, location) in enumerate(itertools.cycle(sources.items())):
             await asyncio.sleep(12)
             await self.workload.is_active.wait()
-            directory, start = self.cluster.directory / f"backup{index}", time.time()
-            command = [self.binary, "backup", "audit", directory, self.get_url_option()]
-            is_complete = await self.cluster.run_command(*command)
+            start, log_name = time.time(), f"backup{index}"
+            command = [self.binary, "backup", "audit", location, self.get_url_option()]
+            is_complete = await self.cluster.run_command(*command, log_name=log_name)
             self.cluster.record_event("backup", index=index, start=start, is_complete=is_complete)
             if is_complete:
-                self.backups.append({"backup": index, "start": start, "end": time.time()})
+                options = [location, f"--backup-id={self.read_backup_ids(log_name)[-1]}"]
+                fields = {"source": source, "options": options, "start": start, "end": time.time()}
+                self.backups.append(fields)
 
-    async def restore_backups(self, count: int) -> None:
-        """Restores up to `count` backups, and records their contents as reads at backup time."""
-        for backup in self.generator.sample(self.backups, min(count, len(self.backups))):
-            name = f"backup{backup['backup']}"
-            command = [self.binary, "restore", self.cluster.directory / name, "--collection", name]
-            command.append("--revive-all-tenants")
-            if not await self.cluster.run_command(*command, self.get_url_option()):
-                self.cluster.record_event("violation", check="restore_failed", detail=name)
-                continue
-            path = f"/collections/{name}"
-            for writer in self.workload.writers:
-                host = self.generator.choice(self.cluster.nodes).host
-                await self.workload.send_read(
-                    host, writer, "retrieve", {}, collection_path=path, **backup
-                )
-            await self.send_request("DELETE", path)
+    def read_backup_ids(self, log_name: str) -> list[str]:
+        """Returns the backup ids in a command's output."""
+        text = (self.cluster.directory / f"{log_name}.log").read_text()
+        return re.findall(r"\d{8}T\d{6}\.\d{3}Z", text)
+
+    async def start_continuous_backup(self) -> None:
+        """Makes the cluster add a recovery point every 3 s."""
+
+        async def run_start_command() -> bool:
+            command = [self.binary, "continuous-backup", "start", "audit", CONTINUOUS_URL]
+            return await self.cluster.run_command(*command, "--interval-s=3", self.get_url_option())
+
+        if not await wait_until(run_start_command, 60):
+            self.cluster.record_event("violation", check="continuous_backup_not_started")
+
+    async def list_recovery_points(self) -> None:
+        """Waits for a point after the last fault, and adds all points to `backups`."""
+        start, times = time.time(), list[float]()
+
+        async def list_points() -> bool:
+            command = [self.binary, "continuous-backup", "list", CONTINUOUS_URL]
+            await self.cluster.run_command(*command, log_name="points")
+            text = (self.cluster.directory / "points.log").read_text()
+            times[:] = sorted(
+                {
+                    datetime.fromisoformat(name).timestamp()
+                    for name in re.findall(r"\d{8}T\d{6}\.\d{3}Z", text)
+                }
+            )
+            return bool(times) and times[-1] > start
+
+        has_resumed = await wait_until(list_points, 60)
+        self.cluster.record_event("recovery", label="points", start=start, succeeded=has_resumed)
+        self.cluster.record_event("recovery_points", times=times)
+        for instant in times:
+            # The time selects this point, whose name is its instant to the millisecond.
+            text = datetime.fromtimestamp(instant + 0.002, UTC).isoformat()
+            fields = {"source": "point", "options": [CONTINUOUS_URL, f"--to-time={text}"]}
+            self.backups.append(
+                {**fields, "start": instant - POINT_TOLERANCE_S, "end": instant + 0.002}
+            )
+
+    async def restore_backup(self, index: int) -> None:
+        """Restores a backup, and records its contents as reads at the backup's time."""
+        backup, name = self.backups[index], f"restored{index}"
+        options = [*backup["options"], f"--collection={name}", "--revive-all-tenants"]
+        if not await self.cluster.run_command(
+            self.binary, "restore", *options, self.get_url_option()
+        ):
+            self.cluster.record_event("violation", check="restore_failed", detail=backup)
+            return
+        path = f"/collections/{name}"
+        for writer in self.workload.writers:
+            host = self.generator.choice(self.cluster.nodes).host
+            await self.workload.send_read(
+                host, writer, "retrieve", {}, collection_path=path, backup=index, **backup
+            )
+        await self.send_request("DELETE", path)
+
+    async def restore_backups(self) -> None:
+        """Restores up to three backups of each kind, and six recovery points."""
+        for source, count in {"directory": 3, "bucket": 3, "point": 6}.items():
+            indexes = [n for n, backup in enumerate(self.backups) if backup["source"] == source]
+            for index in self.generator.sample(indexes, min(count, len(indexes))):
+                await self.restore_backup(index)
 
     async def find_text(self, text: str) -> list[str]:
         """Returns the files in the nodes' data directories that contain `text`."""

@@ -1,0 +1,82 @@
+"""What the clients of aliases, shard keys, hybrid queries and recall have in common."""
+
+import asyncio
+import math
+import time
+import uuid
+
+from audit.clients import Workload
+from audit.model import Json, Response
+
+VECTORS = {"v1": {"size": 2, "distance": "Dot"}}
+
+
+def select_events(events: list[Json], event_type: str) -> list[Json]:
+    """Returns the events of one type."""
+    return [event for event in events if event["type"] == event_type]
+
+
+def get_latest_effect(write: Json) -> float:
+    """Returns the time after which a write that was sent once cannot take effect."""
+    return float(write["end"]) if write["status"] == 200 else math.inf
+
+
+def is_refused(write: Json) -> bool:
+    """Returns whether the status of `write` promises that it never applies."""
+    return bool(write["status"] == 503 or 400 <= write["status"] < 500)
+
+
+class FeatureClient:
+    """Sends requests to random hosts."""
+
+    def __init__(self, workload: Workload) -> None:
+        """Sends nothing."""
+        self.workload, self.cluster, self.generator = workload, workload.cluster, workload.generator
+
+    async def repeat_request(
+        self, method: str, path: str, body: Json | None = None, *, api: str = "http"
+    ) -> Response:
+        """Repeats a request with one `Idempotency-Key` until it succeeds."""
+        headers = {"Idempotency-Key": str(uuid.uuid4())}
+        while True:
+            await self.workload.is_active.wait()
+            host = self.cluster.choose_host(self.generator, api)
+            response = await self.cluster.send_request(
+                host, method, path, body, headers=headers, api=api
+            )
+            is_creation = method == "PUT" and path.count("/") == 2
+            if response.status == 200 or (is_creation and response.status == 409):
+                return response
+            detail = f"{api} {host} {method} {path} {str(body)[:200]}: {response.get_error()}"
+            self.cluster.record_event("repetition", detail=detail)
+            if response.status in {400, 404, 409, 500}:
+                self.cluster.record_event("violation", check="valid_request_failed", detail=detail)
+                headers = {"Idempotency-Key": str(uuid.uuid4())}
+            await asyncio.sleep(0.2)
+
+    async def send_change(
+        self, event: Json, method: str, path: str, body: Json | None, *, api: str = "http"
+    ) -> None:
+        """Repeats a request, and records `event` with its interval, which may have no end."""
+        start, end = time.time(), math.inf
+        try:
+            await self.repeat_request(method, path, body, api=api)
+            end = time.time()
+        finally:
+            self.cluster.record_event(event.pop("type"), start=start, end=end, **event)
+
+    async def send_once(self, event: Json, method: str, path: str, body: Json) -> None:
+        """Sends a request through any API, and records `event` with its status and hits."""
+        await self.workload.is_active.wait()
+        api = self.cluster.choose_api(self.generator)
+        host = self.cluster.choose_host(self.generator, api)
+        event |= {"api": api, "host": host, "start": time.time(), "status": 0}
+        try:
+            response = await self.cluster.send_request(
+                host, method, path, body, api=api, timeout_s=self.generator.choice([1, 6])
+            )
+            event |= {"status": response.status, "error": response.get_error()}
+            if (points := response.body.get("result", {}).get("points")) is not None:
+                event["hits"] = [[point["id"], point.get("score")] for point in points]
+        finally:
+            self.cluster.record_event(event.pop("type"), **event)
