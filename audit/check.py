@@ -135,8 +135,13 @@ def check_event(event: Json) -> str | None:  # noqa: PLR0911
         return "no_recovery"
     if event["type"] == "purge" and event["files"]:
         return "purged_text_on_disk"
-    if event["type"] == "failed_read" and ("backup" in event or event["status"] in BUG_STATUSES):
-        return "read_failed"
+    if event["type"] == "restore" and not event["is_complete"] and not event["has_faults"]:
+        return "restore_failed"
+    if event["type"] == "failed_read":
+        is_failure = (
+            not event["has_faults"] if "backup" in event else event["status"] in BUG_STATUSES
+        )
+        return "read_failed" if is_failure else None
     if event["type"] == "retry":
         if event["attempts"][0][2] in BUG_STATUSES:
             return "retry_failed"

@@ -129,6 +129,27 @@ class Injector:
             self.cluster.record_event("process", action="heal")
             await self.sleep_randomly(2)
 
+    async def inject_minority_failure(self) -> None:
+        """Kills, pauses or isolates one node, and then returns it, during queries of the proxy."""
+        node, kind = (
+            self.generator.choice(self.nodes),
+            self.generator.choice(["kill", "pause", "isolation"]),
+        )
+        self.cluster.record_event("minority_failure", name=kind, node=node.name)
+        queries = asyncio.create_task(self.recall_client.expect_answers(9))
+        await asyncio.sleep(0.5)
+        if kind == "kill":
+            await self.cluster.stop_nodes(node)
+        elif kind == "pause":
+            node.send_signal(signal.SIGSTOP)
+        else:
+            node.machine.block_hosts([*self.cluster.hosts, CLIENT_HOST])
+        await asyncio.sleep(6)
+        node.machine.block_hosts([])
+        node.send_signal(signal.SIGCONT)
+        await self.cluster.start_nodes(node)
+        await queries
+
     async def inject_full_disk(self) -> None:
         """Fills one to three disks for 6 s, and restarts one of their nodes meanwhile."""
         nodes = self.generator.sample(self.nodes, self.generator.randint(1, 3))

@@ -26,6 +26,7 @@ class Operator:
         self.workload, self.cluster, self.binary = workload, workload.cluster, binary
         self.generator = workload.generator
         self.backups: list[Json] = []
+        self.restore_numbers = itertools.count()
 
     async def send_request(self, method: str, path: str, body: Json | None = None) -> Response:
         """Sends a request once the workload is active, and records it."""
@@ -45,7 +46,8 @@ class Operator:
     async def run_moves(self, path: str, shard_count: int, max_part_counts: dict[str, int]) -> None:
         """Moves, splits and merges the tenants in `max_part_counts`, and adds shards up to five."""
         for step in itertools.count(1):
-            await asyncio.sleep(1.2)
+            # A tenant may move 16 times in 15 minutes.
+            await asyncio.sleep(12 / len(max_part_counts))
             if step >= 20 * (shard_count - 2) and shard_count < 5:
                 body: Json = {"shard_count": shard_count + 1}
                 response = await self.send_request("POST", path + "/add-shards", body)
@@ -135,22 +137,34 @@ class Operator:
                 {**fields, "start": instant - POINT_TOLERANCE_S, "end": instant + 0.002}
             )
 
-    async def restore_backup(self, index: int) -> None:
+    async def restore_backup(self, index: int, *, has_faults: bool = False) -> None:
         """Restores a backup, and records its contents as reads at the backup's time."""
-        backup, name = self.backups[index], f"restored{index}"
+        backup, name = self.backups[index], f"restored{next(self.restore_numbers)}"
         options = [*backup["options"], f"--collection={name}", "--revive-all-tenants"]
-        if not await self.cluster.run_command(
-            self.binary, "restore", *options, self.get_url_option()
-        ):
-            self.cluster.record_event("violation", check="restore_failed", detail=backup)
-            return
+        is_complete = False
+        # A repetition resumes an interrupted restore.
+        for _ in range(3 if has_faults else 1):
+            command = [self.binary, "restore", *options, self.get_url_option()]
+            if is_complete := await self.cluster.run_command(*command):
+                break
+        self.cluster.record_event("restore", is_complete=is_complete, has_faults=has_faults)
         path = f"/collections/{name}"
+        # A restore that has failed must be hidden or whole.
         for writer in self.workload.writers:
             host = self.generator.choice(self.cluster.nodes).host
-            await self.workload.send_read(
-                host, writer, "retrieve", {}, collection_path=path, backup=index, **backup
-            )
-        await self.send_request("DELETE", path)
+            fields = {**backup, "collection_path": path, "backup": index, "has_faults": has_faults}
+            response = await self.workload.send_read(host, writer, "retrieve", {}, **fields)
+            if response.status == 404 and not is_complete:
+                break
+        while (await self.send_request("DELETE", path)).status != 200:  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+
+    async def run_restores(self) -> None:
+        """Restores the newest backup again and again, during the faults."""
+        while True:
+            await asyncio.sleep(8)
+            if self.backups:
+                await self.restore_backup(len(self.backups) - 1, has_faults=True)
 
     async def restore_backups(self) -> None:
         """Restores up to three backups of each kind, and six recovery points."""

@@ -81,6 +81,20 @@ class RecallClient(FeatureClient):
             )
             await asyncio.sleep(0.05)
 
+    async def expect_answers(self, duration_s: float) -> None:
+        """Sends queries through the proxy for `duration_s`, of which none may fail."""
+        deadline, host = time.monotonic() + duration_s, self.cluster.proxy_host
+        while time.monotonic() < deadline:
+            api = self.cluster.choose_api(self.generator, is_native=False)
+            body, start = self.generator.choice(self.searches), time.time()
+            path = COLLECTION_PATH + "/points/query"
+            response = await self.cluster.send_request(host, "POST", path, body, api=api)
+            error = response.get_error()
+            self.cluster.record_event(
+                "proxy_query", start=start, status=response.status, error=error
+            )
+            await asyncio.sleep(0.01)
+
     async def run_requests(self) -> None:
         """Runs until the task is cancelled."""
         await asyncio.gather(self.run_writes(), self.run_queries(), self.run_queries())
@@ -133,7 +147,7 @@ def list_window_recalls(events: list[Json]) -> list[tuple[str, float]]:
 
 
 def check_events(events: list[Json]) -> list[Violation]:
-    """Checks the recall, and that no result is short or repeats an id."""
+    """Checks the recall, the results' lengths, and the proxy's availability."""
     violations = [
         ("low_recall", str(pair)) for pair in list_window_recalls(events) if pair[1] < 0.95
     ]
@@ -142,4 +156,5 @@ def check_events(events: list[Json]) -> list[Violation]:
             violations.append(("short_result", str(query)))
         if query["status"] in {400, 404, 409, 500}:
             violations.append(("recall_query_failed", str(query)))
-    return violations
+    failures = [event for event in select_events(events, "proxy_query") if event["status"] != 200]
+    return violations + [("proxy_query_failed", str(event)) for event in failures]

@@ -78,9 +78,11 @@ async def run_workload(cluster: Cluster, bucket: Bucket, options: argparse.Names
         if bucket.process:
             await operator.start_continuous_backup()
         jobs = [Migrator(workload).run_migrations(), operator.run_backups()]
-        jobs += [AliasClient(workload).run_requests(), HybridClient(workload).run_requests()]
+        jobs.append(HybridClient(workload).run_requests())
         if not options.purges:
-            jobs.append(ShardKeyClient(workload).run_requests())
+            jobs += [AliasClient(workload).run_requests(), ShardKeyClient(workload).run_requests()]
+        if options.restores:
+            jobs.append(operator.run_restores())
         # Each move starts a purge, so under continuous moves the purge status is never complete.
         jobs.append(operator.run_purges() if options.purges else operator.run_all_moves())
         jobs.append(operator.run_placement(options.replication_factors))
@@ -138,6 +140,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--replication-factors", type=int, nargs="+", default=[3])
     parser.add_argument("--faults", nargs="+", default=[], help="such as kill or old_disk")
     parser.add_argument("--purges", action="store_true", help="check purges instead of moves")
+    parser.add_argument("--restores", action="store_true", help="also restore during the faults")
     parser.add_argument("--plant-violation", action="store_true", help="retry with new keys")
     return parser.parse_args()
 

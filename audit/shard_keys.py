@@ -21,7 +21,9 @@ class ShardKeyClient(FeatureClient):
         if index % 2:
             await self.send_change(event, "POST", path + "/delete", TENANT)
         else:
-            body = {**TENANT, "shards_number": self.generator.randint(1, 3)}
+            # A new count moves the tenant, which may move 16 times in 15 minutes.
+            counts = [2, 3, 1, 3, 2, 1, 2, 3, 1, 2, 1, 3]
+            body = {**TENANT, "shards_number": counts[min(index // 4, len(counts) - 1)]}
             await self.send_change(event, "PUT", path, body)
 
     async def run_changes(self) -> None:
