@@ -194,7 +194,7 @@ class Injector:
 
     async def inject_overload(self) -> None:
         """Sends more queries than the nodes can answer, and kills a node meanwhile."""
-        async with self.recall_client.send_query_batches(96):
+        async with self.recall_client.send_load(16, 1500):
             await asyncio.sleep(4)
             node = self.generator.choice(self.nodes)
             await self.cluster.stop_nodes(node)
@@ -203,7 +203,7 @@ class Injector:
 
     async def inject_warm_up(self) -> None:
         """Restarts three nodes in turn while their peers are busy with queries."""
-        async with self.recall_client.send_query_batches(4):
+        async with self.recall_client.send_load(4, 0):
             for node in self.generator.sample(self.nodes, 3):
                 await asyncio.sleep(2)
                 number = self.generator.choice([signal.SIGTERM, signal.SIGKILL])

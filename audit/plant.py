@@ -105,9 +105,10 @@ def iter_hybrid_replacements(events: list[Json]) -> Iterator[Replacement]:
 
 
 def iter_recall_replacements(events: list[Json]) -> Iterator[Replacement]:
-    """Yields a short result, and a failure through the proxy."""
+    """Yields incomplete results, and a failure through the proxy."""
     query = select_successes(events, "recall_query")[0]
     yield "short result", query, {**query, "hits": query["hits"][1:]}
+    yield "wrong exact result", query, {**query, "type": "exact_query", "hits": [[-1, 0]] * 10}
     yield "failed proxy query", query, {**query, "type": "proxy_query", "status": 503}
 
 

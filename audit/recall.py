@@ -99,39 +99,51 @@ class RecallClient(FeatureClient):
         """Runs until the task is cancelled."""
         await asyncio.gather(self.run_writes(), self.run_queries(), self.run_queries())
 
-    async def run_batches(self, deadline: list[float]) -> None:
-        """Sends batches until `deadline[0]`, and records one query of each."""
-        first = self.generator.randrange(QUERY_COUNT - BATCH_SIZE)
-        body = json.dumps({"searches": self.searches[first : first + BATCH_SIZE]}).encode()
-        while (start := time.time()) < deadline[0]:
+    async def run_load(self, is_running: asyncio.Event, batch_size: int) -> None:
+        """Sends batches, or single exact queries, and records one query of each request."""
+        first = self.generator.randrange(QUERY_COUNT - batch_size)
+        searches, path = (
+            self.searches[first : first + batch_size],
+            COLLECTION_PATH + "/points/query",
+        )
+        if batch_size > 1:
+            path, body = path + "/batch", json.dumps({"searches": searches})
+        else:
+            body = json.dumps({**searches[0], "params": {"exact": True}})
+        while is_running.is_set():
             host, index = (
                 self.generator.choice(self.cluster.hosts),
-                self.generator.randrange(BATCH_SIZE),
+                self.generator.randrange(batch_size),
             )
-            event: Json = {"api": "batch", "host": host, "start": start, "status": 0}
-            url = f"http://{host}:{HTTP_PORT}{COLLECTION_PATH}/points/query/batch"
+            event: Json = {"host": host, "start": time.time(), "status": 0}
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                timeout = aiohttp.ClientTimeout(total=6)
+                url, timeout = f"http://{host}:{HTTP_PORT}{path}", aiohttp.ClientTimeout(total=6)
                 async with self.cluster.http.post(url, data=body, timeout=timeout) as response:
                     result = (await response.json()).get("result")
                     event["status"] = response.status
                 if result:
-                    event["hits"] = [[hit["id"], hit["score"]] for hit in result[index]["points"]]
+                    points = (result[index] if batch_size > 1 else result)["points"]
+                    event["hits"] = [[hit["id"], hit["score"]] for hit in points]
+            event_type = "recall_query" if batch_size > 1 else "exact_query"
             self.cluster.record_event(
-                "recall_query", expected_ids=self.expected_ids[first + index], **event
+                event_type, expected_ids=self.expected_ids[first + index], **event
             )
             if event["status"] != 200:
                 await asyncio.sleep(0.1)
 
     @contextlib.asynccontextmanager
-    async def send_query_batches(self, client_count: int) -> AsyncIterator[None]:
-        """Runs `client_count` clients without pauses while the context is open."""
-        deadline = [float("inf")]
-        clients = asyncio.gather(*(self.run_batches(deadline) for _ in range(client_count)))
+    async def send_load(
+        self, batch_client_count: int, exact_client_count: int
+    ) -> AsyncIterator[None]:
+        """Runs clients without pauses while the context is open."""
+        is_running = asyncio.Event()
+        is_running.set()
+        sizes = [BATCH_SIZE] * batch_client_count + [1] * exact_client_count
+        clients = asyncio.gather(*(self.run_load(is_running, size) for size in sizes))
         try:
             yield
         finally:
-            deadline[0] = 0
+            is_running.clear()
             await clients
 
 
@@ -156,5 +168,9 @@ def check_events(events: list[Json]) -> list[Violation]:
             violations.append(("short_result", str(query)))
         if query["status"] in {400, 404, 409, 500}:
             violations.append(("recall_query_failed", str(query)))
+    for query in select_events(events, "exact_query"):
+        # Rounding can exchange the last hit with the next one.
+        if "hits" in query and set(query["expected_ids"][:-1]) - {n for n, _ in query["hits"]}:
+            violations.append(("wrong_exact_result", str(query)))  # noqa: PERF401
     failures = [event for event in select_events(events, "proxy_query") if event["status"] != 200]
     return violations + [("proxy_query_failed", str(event)) for event in failures]

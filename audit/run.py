@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import resource
 import sys
 from pathlib import Path
 
@@ -147,6 +148,8 @@ def parse_options() -> argparse.Namespace:
 
 if __name__ == "__main__":
     arguments = parse_options()
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     enter_namespaces(CLIENT_HOST)
     asyncio.run(run_audit(arguments))
     sys.exit(report_history(arguments.output_directory))
