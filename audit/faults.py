@@ -10,7 +10,7 @@ from pathlib import Path
 
 from audit.bucket import Bucket
 from audit.clients import Workload
-from audit.cluster import CLIENT_HOST, Node, wait_until
+from audit.cluster import CLIENT_HOST, HTTP_PORT, Node, wait_until
 from audit.recall import RecallClient
 
 RECOVERY_TIMEOUT_S = 60
@@ -149,6 +149,24 @@ class Injector:
         node.send_signal(signal.SIGCONT)
         await self.cluster.start_nodes(node)
         await queries
+
+    async def inject_long_isolation(self) -> None:
+        """Isolates one node for at least 30 s, in which the writers and a backup must succeed."""
+        node, start = self.generator.choice(self.nodes), time.time()
+        self.cluster.record_event("process", action="isolate", node=node.name)
+        node.machine.block_hosts([*self.cluster.hosts, CLIENT_HOST])
+        await self.expect_recovery("isolation of one node")
+        host = self.generator.choice([other for other in self.nodes if other is not node]).host
+        directory = self.cluster.directory / "backups_during_isolation"
+        command = [node.binary, "backup", "recall", directory, f"--url=http://{host}:{HTTP_PORT}"]
+        backup_start, is_complete = time.time(), await self.cluster.run_command(*command)
+        label = "backup without one node"
+        self.cluster.record_event(
+            "recovery", label=label, start=backup_start, succeeded=is_complete
+        )
+        await asyncio.sleep(start + 30 - time.time())
+        node.machine.block_hosts([])
+        self.cluster.record_event("process", action="heal")
 
     async def inject_full_disk(self) -> None:
         """Fills one to three disks for 6 s, and restarts one of their nodes meanwhile."""
