@@ -9,7 +9,7 @@ from audit.model import Json, Violation
 
 ALIAS_PATH = "/collections/live"
 # Collection `n` has the item `n`. The writes through the alias have greater ids.
-FIRST_WRITTEN_ID = 1000
+MAX_COLLECTION_COUNT, FIRST_WRITTEN_ID = 200, 1000
 
 
 def build_upsert(item_id: int) -> Json:
@@ -40,18 +40,26 @@ class AliasClient(FeatureClient):
             await self.repeat_request("DELETE", path)
 
     async def run_switches(self) -> None:
-        """Switches until the task is cancelled."""
-        for index in itertools.count(1):
+        """Switches to each further collection."""
+        for index in range(1, MAX_COLLECTION_COUNT):
             await asyncio.sleep(1)
             await self.switch_alias(index)
 
     async def run_client(self, first_id: int) -> None:
-        """Alternates between a write and a read."""
+        """Alternates between a write and a read of its item, as one session."""
+        is_native, headers = first_id == FIRST_WRITTEN_ID, dict[str, str]()
         for item_id in itertools.count(first_id, 4):
-            event = {"type": "alias_write", "id": item_id}
-            await self.send_once(event, "PUT", ALIAS_PATH + "/points", build_upsert(item_id))
-            path = ALIAS_PATH + "/points/scroll"
-            await self.send_once({"type": "alias_read"}, "POST", path, {"limit": 2})
+            for event_type, method, body in (
+                ("alias_write", "PUT", build_upsert(item_id)),
+                ("alias_read", "POST", {"ids": [*range(MAX_COLLECTION_COUNT), item_id]}),
+            ):
+                api = self.cluster.choose_api(self.generator, is_native=is_native)
+                event = {"type": event_type, "id": item_id, "api": api}
+                response = await self.send_once(
+                    event, method, ALIAS_PATH + "/points", body, headers
+                )
+                if response.token:
+                    headers["x-raftvec-session"] = response.token
             await asyncio.sleep(0.1)
 
     async def run_requests(self) -> None:
@@ -61,7 +69,7 @@ class AliasClient(FeatureClient):
         await asyncio.gather(self.run_switches(), *clients)
 
 
-def check_events(events: list[Json]) -> list[Violation]:
+def check_events(events: list[Json]) -> list[Violation]:  # noqa: C901
     """Checks that each request used one collection that had the alias during that request."""
     switches = select_events(events, "alias_switch")
     starts, ends = [e["start"] for e in switches], [e["end"] for e in switches]
@@ -79,6 +87,13 @@ def check_events(events: list[Json]) -> list[Violation]:
             indexes = [item_id for item_id, _ in event["hits"] if item_id < FIRST_WRITTEN_ID]
             if len(indexes) != 1 or indexes[0] not in allowed:
                 violations.append(("alias_read_of_wrong_collection", f"{allowed}: {event}"))
+    writes_by_id = {write["id"]: write for write in writes}
+    for read in reads:
+        write = writes_by_id[read["id"]]
+        has_one_collection = len(list_allowed_indexes(write["start"], read["end"])) == 1
+        is_required = has_one_collection and write["status"] == read["status"] == 200
+        if is_required and read["id"] not in {item_id for item_id, _ in read["hits"]}:
+            violations.append(("alias_read_lacks_session_write", f"{write}, {read}"))
     contents = {e["index"]: set(e["ids"]) for e in select_events(events, "alias_contents")}
     for write in writes:
         allowed = list_allowed_indexes(write["start"], get_latest_effect(write))

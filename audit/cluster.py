@@ -109,10 +109,15 @@ class Cluster:
     ) -> Response:
         """Sends one request, without retries."""
         request = Request(method, path, body, headers or {}, timeout_s, max_staleness_ms)
-        if api == "native":
-            return await self.grpc.send_native_call(host, request)
-        if api == "qdrant":
-            return await self.grpc.send_qdrant_call(host, request)
+        if api != "http":
+            send_call = (
+                self.grpc.send_native_call if api == "native" else self.grpc.send_qdrant_call
+            )
+            # A call to an isolated node can outlast its gRPC deadline by over 30 s.
+            try:
+                return await asyncio.wait_for(send_call(host, request), timeout_s + 0.5)
+            except TimeoutError:
+                return Response(0, {"status": "TimeoutError"})
         if max_staleness_ms is not None:
             path += f"?max_staleness_ms={max_staleness_ms}"
         try:

@@ -65,18 +65,23 @@ class FeatureClient:
         finally:
             self.cluster.record_event(event.pop("type"), start=start, end=end, **event)
 
-    async def send_once(self, event: Json, method: str, path: str, body: Json) -> None:
-        """Sends a request through any API, and records `event` with its status and hits."""
+    async def send_once(
+        self, event: Json, method: str, path: str, body: Json, headers: dict[str, str] | None = None
+    ) -> Response:
+        """Sends a request through the API in `event` or any, and adds its status and hits."""
         await self.workload.is_active.wait()
-        api = self.cluster.choose_api(self.generator)
+        api = event.setdefault("api", self.cluster.choose_api(self.generator))
         host = self.cluster.choose_host(self.generator, api)
-        event |= {"api": api, "host": host, "start": time.time(), "status": 0}
+        event |= {"host": host, "start": time.time(), "status": 0}
         try:
+            timeout_s = self.generator.choice([1, 6])
             response = await self.cluster.send_request(
-                host, method, path, body, api=api, timeout_s=self.generator.choice([1, 6])
+                host, method, path, body, headers=headers, api=api, timeout_s=timeout_s
             )
             event |= {"status": response.status, "error": response.get_error()}
-            if (points := response.body.get("result", {}).get("points")) is not None:
+            result = response.body.get("result", {})
+            if (points := result if isinstance(result, list) else result.get("points")) is not None:
                 event["hits"] = [[point["id"], point.get("score")] for point in points]
         finally:
             self.cluster.record_event(event.pop("type"), **event)
+        return response

@@ -21,10 +21,11 @@ POINT_TOLERANCE_S = 0.002
 class Operator:
     """Sends administrative requests through random nodes."""
 
-    def __init__(self, workload: Workload, binary: Path) -> None:
+    def __init__(self, workload: Workload, binary: Path, *, expires_backups: bool) -> None:
         """`binary` runs the backup and restore commands."""
         self.workload, self.cluster, self.binary = workload, workload.cluster, binary
         self.generator = workload.generator
+        self.expires_backups = expires_backups
         self.backups: list[Json] = []
         self.restore_numbers = itertools.count()
 
@@ -88,6 +89,7 @@ class Operator:
             await self.workload.is_active.wait()
             start, log_name = time.time(), f"backup{index}"
             command = [self.binary, "backup", "audit", location, self.get_url_option()]
+            command += ["--keep=3"] if self.expires_backups else []
             is_complete = await self.cluster.run_command(*command, log_name=log_name)
             self.cluster.record_event("backup", index=index, start=start, is_complete=is_complete)
             if is_complete:
@@ -105,17 +107,19 @@ class Operator:
 
         async def run_start_command() -> bool:
             command = [self.binary, "continuous-backup", "start", "audit", CONTINUOUS_URL]
+            command += ["--retention-s=40"] if self.expires_backups else []
             return await self.cluster.run_command(*command, "--interval-s=3", self.get_url_option())
 
         if not await wait_until(run_start_command, 60):
             self.cluster.record_event("violation", check="continuous_backup_not_started")
 
     async def list_recovery_points(self) -> None:
-        """Waits for a point after the last fault, and adds all points to `backups`."""
+        """Waits for a new point, stops the policy, and adds all points to `backups`."""
         start, times = time.time(), list[float]()
 
         async def list_points() -> bool:
             command = [self.binary, "continuous-backup", "list", CONTINUOUS_URL]
+            (self.cluster.directory / "points.log").unlink(missing_ok=True)
             await self.cluster.run_command(*command, log_name="points")
             text = (self.cluster.directory / "points.log").read_text()
             times[:] = sorted(
@@ -128,6 +132,10 @@ class Operator:
 
         has_resumed = await wait_until(list_points, 60)
         self.cluster.record_event("recovery", label="points", start=start, succeeded=has_resumed)
+        command = [self.binary, "continuous-backup", "stop", CONTINUOUS_URL, self.get_url_option()]
+        await self.cluster.run_command(*command)
+        await asyncio.sleep(2)
+        await list_points()
         self.cluster.record_event("recovery_points", times=times)
         for instant in times:
             # The time selects this point, whose name is its instant to the millisecond.
@@ -170,6 +178,9 @@ class Operator:
         """Restores up to three backups of each kind, and six recovery points."""
         for source, count in {"directory": 3, "bucket": 3, "point": 6}.items():
             indexes = [n for n, backup in enumerate(self.backups) if backup["source"] == source]
+            if self.expires_backups and source != "point":
+                # A backup whose command failed can be complete, and then counts for --keep.
+                indexes = indexes[-2:]
             for index in self.generator.sample(indexes, min(count, len(indexes))):
                 await self.restore_backup(index)
 

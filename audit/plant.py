@@ -64,6 +64,7 @@ def iter_alias_replacements(events: list[Json]) -> Iterator[Replacement]:
     first, *_, last = select_successes(events, "alias_read")
     yield "stale alias", last, {**last, "hits": first["hits"]}
     yield "missing alias", first, {**first, "status": 404}
+    yield "alias read without the session's write", first, {**first, "hits": first["hits"][:1]}
     contents = select_events(events, "alias_contents")
     yield "lost writes through the alias", contents[0], {**contents[0], "ids": []}
     late_id = select_successes(events, "alias_write")[-1]["id"]

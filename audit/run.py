@@ -61,7 +61,7 @@ async def run_workload(cluster: Cluster, bucket: Bucket, options: argparse.Names
     workload.deletes_tenants = not options.purges
     recall_client, operator = (
         RecallClient(workload, options.seed),
-        Operator(workload, options.binary),
+        Operator(workload, options.binary, expires_backups=options.expiry),
     )
     injector = Injector(workload, options.seed, recall_client, bucket)
     await recall_client.import_vectors(options.old_binary or options.binary, options.vector_count)
@@ -142,6 +142,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", default=[], help="such as kill or old_disk")
     parser.add_argument("--purges", action="store_true", help="check purges instead of moves")
     parser.add_argument("--restores", action="store_true", help="also restore during the faults")
+    parser.add_argument("--expiry", action="store_true", help="remove older backups and points")
     parser.add_argument("--plant-violation", action="store_true", help="retry with new keys")
     return parser.parse_args()
 

@@ -4,6 +4,7 @@ import asyncio
 import bisect
 import itertools
 import math
+import uuid
 
 from audit.feature import VECTORS, FeatureClient, get_latest_effect, is_refused, select_events
 from audit.model import Json, Violation
@@ -33,11 +34,21 @@ class ShardKeyClient(FeatureClient):
             await self.send_step(index)
 
     async def run_client(self, first_id: int) -> None:
-        """Alternates between a write of a new id and a read of all items."""
+        """Writes a new id, retries an acknowledged write, and reads all items, in a loop."""
+        path, acknowledged = COLLECTION_PATH + "/points", []
         for item_id in itertools.count(first_id, 4):
-            points = [{"id": item_id, "vector": {"v1": [1, 0]}, "payload": {}}]
-            event, path = {"type": "key_write", "id": item_id}, COLLECTION_PATH + "/points"
-            await self.send_once(event, "PUT", path, {**TENANT, "points": points})
+            body: Json = {
+                **TENANT,
+                "points": [{"id": item_id, "vector": {"v1": [1, 0]}, "payload": {}}],
+            }
+            event: Json = {"type": "key_write", "id": item_id}
+            headers = {"Idempotency-Key": str(uuid.uuid4())} if first_id else {}
+            response = await self.send_once(event, "PUT", path, body, headers)
+            if response.status == 200 and headers:
+                acknowledged.append((event["api"], body, headers))
+            if acknowledged:
+                api, body, headers = self.generator.choice(acknowledged[-100:])
+                await self.send_once({"type": "key_retry", "api": api}, "PUT", path, body, headers)
             body = {**TENANT, "limit": 10000}
             await self.send_once({"type": "key_read"}, "POST", path + "/scroll", body)
             await asyncio.sleep(0.15)

@@ -32,6 +32,8 @@ HTTP_STATUSES = {
 CHANNEL_OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 300),
+    # This is the timeout of a connection attempt.
+    ("grpc.min_reconnect_backoff_ms", 2000),
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),
 ]
