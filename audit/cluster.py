@@ -65,6 +65,8 @@ class Cluster:
         run_tool("mount", "-t", "tmpfs", "tmpfs", runtime_root)
         self.history = (directory / "history.jsonl").open("w", buffering=1)
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        # aiohttp repeats a PUT whose connection breaks, which hides an unknown outcome.
+        self.http._retry_connection = False  # noqa: SLF001
         self.grpc = GrpcClient(runtime_root, GRPC_PORT)
         self.nodes = []
         for number, rack in enumerate(racks, 1):
