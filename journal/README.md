@@ -45,6 +45,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1700](1700-empty-return.md): A donor whose queries are late sends at a fixed rate for each core.
 - [2061](2061-what-a-transfer-costs.md): Open: a download costs a busy donor up to a fifth of a core, and a rate from its spare CPU gained nothing.
 - [1940](1940-warm-up-before-serving.md): A cold replica loads its vectors before it serves if its peers are busy. The CPU, not the disk, had delayed its reads.
+- [2280](2280-the-returned-node.md): In a return with disks, the returned node saturates, and not the survivors.
+- [2190](2190-recovery-at-production-size.md): The recovery of 3.1 M x 768-d rows, against its gates.
 
 ## The index
 
@@ -61,6 +63,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1900](1900-audits-of-real-queries.md): Scans audit a sample of the real graph searches, and a class of queries that fails them scans.
 - [1901](1901-truncated-beams.md): The beams of distant queries are truncated, and audits verify that too.
 - [2161](2161-saved-audits.md): Snapshots hold the audits' state, so a restarted replica does not learn it again.
+- [2220](2220-audits-in-the-background.md): The audits of large tables run in the background, since they were most of those queries' p99.
+- [2200](2200-regions.md): A query is translated to a table's other regions, such as its other languages.
 - [1620](1620-files-conversion-and-purge-of-cells.md): A purge encodes cells again from the live rows, because a centroid retains deleted ones.
 - [2160](2160-the-aged-mix-at-3-million-rows.md): Open: the deployment's queries on 3.1 M aged rows exceed their CPU budget, mostly in beams.
 
@@ -94,6 +98,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [100](100-background-threads.md): Background threads yield their cores every few hundred microseconds, because a nice value alone leaves queries waiting.
 - [1641](1641-background-deadlines.md): Background work shares 5% of a saturated node until its deadline, within the one budget of [219](219-background-budget.md).
 - [1980](1980-what-a-query-costs-outside-its-search.md): Open: half of a query's CPU is outside its search, and the changes tried removed about 6% of that.
+- [2300](2300-the-profile-guided-build.md): The package has a profile-guided binary, because no avoidable part of a request has over 2% of its time.
 
 ## Placement and resharding
 
@@ -107,6 +112,9 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1521](1521-shard-size.md): The target of 3.2 M items is the largest that costs no capacity with a rack down, in a model.
 - [1962](1962-splitting-by-the-expected-size.md): During a bulk load, a tenant is split by its expected size.
 - [2130](2130-splits-under-saturation.md): A move throttles its tenant's large writes, or the copy would not outpace them.
+- [2260](2260-moves-across-leader-changes.md): A move stays on the node that began it, so a leader change does not restart its copy.
+- [2261](2261-throttling-by-changed-rows.md): A moving tenant is throttled by its changed rows, and not by the bytes of its requests.
+- [2262](2262-memory-of-read-replicas.md): Downloads and read replicas leave memory for writes.
 - [1300](1300-quarantine.md): After `force-rejoin`, a tenant whose shards disagree is quarantined, and no row is copied. [1480](1480-recovery-after-override.md) adds keyed retries and schemas.
 
 ## APIs and hybrid search
@@ -114,11 +122,13 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [022](022-http-api.md): A field of Qdrant's API is implemented, ignored because it only tunes speed, or refused by name.
 - [2040](2040-qdrant-grpc.md): Qdrant's gRPC calls are translated to the HTTP routes, while dense vectors stay binary.
 - [217](217-proxy.md): The proxy holds no secret, and passes each caller's key to the nodes.
+- [2240](2240-proxy-routes-keyed-writes.md): It routes keyed writes itself, instead of forwarding them to a node.
 - [018](018-network-security.md): A node refuses any address but loopback without TLS and an API key.
 - [067](067-api-keys.md): Keys are checked on the decoded request at the first node, and come from a file.
 - [1382](1382-query-pages.md): `search_after` pages without repeats on any replicas, which approximate `offset` pages cannot.
 - [1383](1383-model-names.md): A generation can record its model's name, since no server can infer it from a vector.
 - [2041](2041-replacing-items.md): A delete by filter and the following upsert are one log entry on each shard.
+- [2241](2241-replacements-in-steps.md): A large replacement applies in steps, since a limit on its matches could fail on one shard alone.
 - [2043](2043-aliases.md): Routers hold aliases under a lease of 3 s. [2150](2150-pinned-aliases.md) pins one collection for each request.
 - [1560](1560-sparse-posting-lists.md): Posting lists are our own, because a commit of tantivy takes 5 to 12 ms.
 - [1720](1720-sparse-vectors-in-item-rows.md): Sparse vectors are part of the item's row, so compaction, moves and purges need no new code.
@@ -142,6 +152,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [020](020-fault-injection.md): The fault checker verifies the order that the responses' log positions propose, so each read has one right answer.
 - [1450](1450-test-reservations.md): Each test reserves its own cores and space.
 - [1802](1802-independent-tests-of-cells-and-hybrid-search.md): Independent tests found seven aborts at the memory limit, none of them by random faults.
+- [2340](2340-review-of-changed-tests.md): An independent review found several changed tests weaker than before, and restored their earlier forms.
+- [2350](2350-following-the-manual.md): What failed when the guides were followed word for word.
 - [011](011-benchmark-method.md): Benchmark vectors are functions of a seed, so answers are checked without storing the data.
 - [138](138-strict-validity.md): A run is valid only if its writes and queries all succeed in time.
 - [1430](1430-peak-and-overload.md): `peak` and `overload` judge each rate and outage by itself. [1760](1760-the-limits-of-peak.md) profiles what limits them, and [2110](2110-peak-with-full-scans.md) repeats that with full scans.
@@ -159,6 +171,9 @@ These entries keep their measurements, but this part of them no longer describes
 | [1402](1402-plan-for-cells-behind-the-generation-index.md), [1401](1401-cells-without-training.md), [1601](1601-wide-cells-and-distant-queries.md) | Searches that stop before the last cell | [1803](1803-cells-without-a-stopping-rule.md), [1900](1900-audits-of-real-queries.md) |
 | [1870](1870-rare-rows.md) | A last round for rare rows | [1803](1803-cells-without-a-stopping-rule.md), [1900](1900-audits-of-real-queries.md) |
 | [1900](1900-audits-of-real-queries.md) | Audits that are not saved | [2161](2161-saved-audits.md) |
+| [1900](1900-audits-of-real-queries.md) | Every audit runs in its query. | [2220](2220-audits-in-the-background.md) |
+| [2041](2041-replacing-items.md) | A replacement has at most 32,768 matches. | [2241](2241-replacements-in-steps.md) |
+| [2130](2130-splits-under-saturation.md) | A throttle by the bytes of requests | [2261](2261-throttling-by-changed-rows.md) |
 | [086](086-two-hop-search.md) | Two-hop filtered search | None: the entry itself removes it. |
 | [063](063-conditional-writes-and-payload-edits.md) | An edit copies the item's vectors. | [1851](1851-payload-edits-keep-vector-rows.md) |
 | [087](087-large-deletes.md) | A large delete is one log entry. | [186](186-bounded-work.md) |
