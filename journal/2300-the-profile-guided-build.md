@@ -1,7 +1,7 @@
 # 2300: The package gets a profile-guided binary
 
 **Problem.** `peak` needs about 15% less CPU time for a query to sustain 25,000 queries/s ([2110](2110-peak-with-full-scans.md)). [Journal 1980](1980-what-a-query-costs-outside-its-search.md) had found that much in a profile-guided build,
-but not shipped it. **`scripts/package` now builds one. A query takes 14 to 21% less on the nodes, and 24 to 26% less in the proxy.** No run at full size is part of this entry.
+but not shipped it. **`scripts/package` now builds one. A query takes 10 to 21% less on the nodes, and 15 to 26% less in the proxy.** No run at full size is part of this entry.
 
 ## Method
 
@@ -33,10 +33,23 @@ Nothing avoidable has over 2%, so the compiler is the only means that reaches al
 |---|---|---|---|
 | Thin LTO, as before | 408, 412, 422 | 193, 180, 185 | 53 |
 | **Profile-guided** | **323, 354, 365** | **142, 136, 140** | 77 instrumented, with the benchmark, and 63 |
-| `lto = "fat"`, `codegen-units = 1` | Not measured | | Its serial last step had not ended after 50 minutes on the busy machine |
 
 The pairs alternated, and every trial was valid. Their final checks were skipped; a nine-node run of the guided binary checked 59,126 answers without a violation. The proxy had the traffic of [journal 1981](1981-the-proxy-without-layers.md), and is not
 in the training. The nodes' traffic resembles the training's, at another size and rate.
+
+That binary was built by hand, with the script's flags. The script's own result, which also has the preallocations below, took 328 and 393 µs against 416 and 435, and 97,476 checked answers had no violation.
+That checked run took 492 µs at 3,000/s under `perf`, without a partner: **the machine moves these figures by more than the gain**, so only pairs count.
+
+`lto = "fat"` with `codegen-units = 1` took 43 CPU-minutes, much of it on one thread, and shrinks the binary from 104 to 61 MB. Here each node of one cluster ran another build, in three rotations. A faster node attracts
+reads and spreads its fixed costs over them, which overstates the differences.
+
+| | Thin LTO | Fat LTO | The script's binary |
+|---|---|---|---|
+| µs per read | 498, 472, 350 | 447, 406, 328 | 374, 329, 252 |
+| Reads, thousands | 12.3, 11.6, 12.5 | 13.5, 13.5, 13.2 | 15.9, 16.6, 17.2 |
+| Proxy, alternating, µs; the client reached only 1,260 to 1,960 queries/s | 151, 161, 176 | 150, 145, 164 | 129, 122, 133 |
+
+Fat LTO thus gains about a third as much as the profile. It was not adopted, since every release build would wait for its one thread. **Both together were not measured,** and are the next thing to try in the script.
 
 **Code outside the training must not get slower,** and by default LLVM optimizes it for size. This is one node over HTTP with 60,000 rows of `float16`, Euclidean distance, a graph and a text field, none of which the training has:
 
@@ -61,7 +74,7 @@ An instrumented process writes its profile when it exits, so a local cluster now
 
 | Attempt | Result |
 |---|---|
-| Preallocate five buffers of a cell search | Kept. Growing them had 1.05% of the samples. That is too little for the CPU times to show. |
+| Preallocate five buffers of a cell search | Kept. Growing them had 1.05% of the samples. That is too little for the CPU times to show. `scan_visits` fell from 0.73% to 0.12%, but all reallocations only from 1.7% to 1.6%, in different builds, so no gain is established. |
 | jemalloc with `tcache_max:262144,tcache_gc_incr_bytes:4194304` | Dropped: 409 µs per read, beside 409 on another node of the same run. |
 | The heap in huge pages | Dropped again: 578 and 584 µs, beside 558. |
 | `lto = "off"`, for faster builds | 525 µs beside 409, on a node that therefore got a fifth fewer reads. It also ends inlining between a crate's codegen units, so its profiles mislead. The run with huge pages had this build. |
