@@ -71,7 +71,7 @@ Two clusters at a time shared four cores of a machine with a load average of 100
 **One slow recovery.** In seed 108 all six nodes rebooted during a drain, and the 60 s expired. The status listed no outage, and the
 shards acknowledged writes meanwhile, but single keyed writes took up to 62 s, through attempts that timed out after at most 6 s. The
 likely cause is the saturated cores, together with keyed writes that first ask the shards of up to 16 earlier layouts. That is not proven.
-Three other waits took 49 to 58 s.
+As a control, the same seed ran for 110 s as the only cluster on those cores, and its two waits of that fault took 6 and 8 s. Three other waits took 49 to 58 s.
 
 ### The audit's own mistakes
 
@@ -85,7 +85,8 @@ Three other waits took 49 to 58 s.
 
 ### Observations
 
-- A keyed write can get `UNAVAILABLE` with a message that begins with "the write may or may not apply". The code means the opposite. No refused write was seen to apply, apart from the case above.
+- 14 attempts got `UNAVAILABLE` with a message that begins with "the write may or may not apply", although that code means the opposite. The five first attempts among
+  them were payload edits of tenants that may be split, so the message is probably that of their dry run. None of the five was seen to apply.
 - Keyed writes of a key that keeps moving took 0.3 to 0.4 s at the median, and those without a key 0.12 s (seed 11). The manual says that they first ask the shards of earlier layouts.
 - With an interval of 3 s, recovery points were up to 37 s apart under faults and on saturated cores (seeds 1 to 4). They continued while one node was isolated for 30 s.
 - Restoring a backup of a running move still logs a warning for each failed step, until the collection is visible.
