@@ -4,12 +4,11 @@ import argparse
 import json
 import random
 import threading
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
-from support_index import Session, SupportIndex
+from support_index import Session, SupportIndex, create_temporary_collection
 
 TENANTS = json.loads(Path(__file__).with_name("passages.json").read_text(encoding="utf-8"))
 DELETE_PROBABILITY = 0.3
@@ -135,16 +134,11 @@ def main() -> None:
     """Runs the example in a temporary collection."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", default="http://127.0.0.1:6333", help="HTTP address of any node")
-    collection = f"support-{uuid.uuid4().hex[:8]}"
-    vectors = {"minilm": {"size": 384, "distance": "Cosine"}}
-    spec = {"vectors": vectors, "shard_number": 2, "sharding_method": "custom"}
-    with httpx.Client(base_url=parser.parse_args().url, timeout=60) as http:
-        admin = Session(http)
-        admin.send_request("PUT", f"/collections/{collection}", spec)
-        try:
-            run_example(http, collection)
-        finally:
-            admin.send_request("DELETE", f"/collections/{collection}")
+    with (
+        httpx.Client(base_url=parser.parse_args().url, timeout=60) as http,
+        create_temporary_collection(http) as collection,
+    ):
+        run_example(http, collection)
 
 
 if __name__ == "__main__":

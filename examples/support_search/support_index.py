@@ -2,7 +2,8 @@
 
 import time
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from http import HTTPStatus
 from typing import Any
 
@@ -16,6 +17,8 @@ RETRIED_STATUSES = {
     HTTPStatus.GATEWAY_TIMEOUT,
 }
 RETRY_DELAYS_S = [0, 0.1, 0.5, 2, 5]
+KEYWORD_FIELD = "keywords"
+PREFETCH_LIMIT = 40
 
 # A generation's name stands for exactly one model.
 MODELS = {
@@ -29,6 +32,11 @@ Json = dict[str, Any]
 def embed_texts(generation: str, texts: list[str]) -> list[list[float]]:
     """Returns the vector of each text in the model of `generation`."""
     return [vector.tolist() for vector in MODELS[generation].encode(texts)]
+
+
+def build_document(text: str) -> Json:
+    """Returns the input from which the server computes the BM25 vector of `text`."""
+    return {"text": text, "model": "qdrant/bm25", "options": {"avg_len": 12}}
 
 
 class Session:
@@ -54,6 +62,24 @@ class Session:
         return dict(response.json())
 
 
+@contextmanager
+def create_temporary_collection(http: httpx.Client) -> Iterator[str]:
+    """Yields the name of a new collection with the generation `minilm`, and then deletes it."""
+    collection = f"support-{uuid.uuid4().hex[:8]}"
+    spec = {
+        "vectors": {"minilm": {"size": 384, "distance": "Cosine"}},
+        "sparse_vectors": {KEYWORD_FIELD: {"modifier": "idf"}},
+        "shard_number": 2,
+        "sharding_method": "custom",
+    }
+    admin = Session(http)
+    admin.send_request("PUT", f"/collections/{collection}", spec)
+    try:
+        yield collection
+    finally:
+        admin.send_request("DELETE", f"/collections/{collection}")
+
+
 class SupportIndex:
     """The passages of the session's tenant."""
 
@@ -63,8 +89,9 @@ class SupportIndex:
         self.path = f"/collections/{collection}"
 
     def upsert_passage(self, passage_id: int, text: str, generations: Iterable[str]) -> None:
-        """Inserts or replaces a passage, with a vector for each of `generations`."""
-        vectors = {name: embed_texts(name, [text])[0] for name in generations}
+        """Inserts or replaces a passage, with its keywords and a vector for each generation."""
+        vectors: Json = {name: embed_texts(name, [text])[0] for name in generations}
+        vectors[KEYWORD_FIELD] = build_document(text)
         point = {"id": passage_id, "vector": vectors, "payload": {"text": text}}
         self.session.send_request("PUT", f"{self.path}/points", {"points": [point]})
 
@@ -75,7 +102,24 @@ class SupportIndex:
     def search_passages(self, question: str, generation: str, limit: int = 1) -> list[Json]:
         """Returns the nearest passages, each with its id, score and payload."""
         vector = embed_texts(generation, [question])[0]
-        body = {"query": vector, "using": generation, "limit": limit, "with_payload": True}
+        return self.query_points({"query": vector, "using": generation}, limit)
+
+    def search_keywords(self, question: str, limit: int = 1) -> list[Json]:
+        """Returns the passages with the highest BM25 scores."""
+        return self.query_points({"query": build_document(question), "using": KEYWORD_FIELD}, limit)
+
+    def search_hybrid(self, question: str, generation: str, limit: int = 1) -> list[Json]:
+        """Returns the reciprocal rank fusion of the dense and BM25 hits, in one request."""
+        vector = embed_texts(generation, [question])[0]
+        prefetch = [
+            {"query": vector, "using": generation, "limit": PREFETCH_LIMIT},
+            {"query": build_document(question), "using": KEYWORD_FIELD, "limit": PREFETCH_LIMIT},
+        ]
+        return self.query_points({"query": {"fusion": "rrf"}, "prefetch": prefetch}, limit)
+
+    def query_points(self, query: Json, limit: int) -> list[Json]:
+        """Returns the first `limit` hits of `query`, with their payloads."""
+        body = {**query, "limit": limit, "with_payload": True}
         response = self.session.send_request("POST", f"{self.path}/points/query", body)
         return list(response["result"]["points"])
 
