@@ -286,6 +286,16 @@ impl Table {
         }
     }
 
+    /// Queries check this too, because the last writes may precede the time at which it becomes true.
+    pub fn is_region_detection_due(&self) -> bool {
+        let (state, counters) = (self.state.pin_search_state(), self.state.get_counters());
+        state.has_complete_cells
+            && state.is_graph_usable
+            && (self.region_detection.load().as_ref()).is_none_or(|detection| {
+                detection.is_outdated(counters, self.context.max_region_age)
+            })
+    }
+
     /// Returns whether the table lacks cells, and has a graph that a migration would take long to rebuild.
     pub fn needs_cells_in_place(&self) -> bool {
         let state = self.state.lock();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::audit::MatchingSlots;
 use crate::block_bitmap::{BlockBitmap, SLOTS_PER_BLOCK};
-use crate::filter::{RowFilter, SlotBlock, SlotFilter};
+use crate::filter::{RowFilter, SearchFilter, SlotBlock, SlotFilter};
 use crate::row_source::RowSource;
 use crate::sketch::SketchKernel;
 use crate::slots::Slots;
@@ -117,7 +117,7 @@ impl<'a, R: RowSource> TableFilter<'a, R> {
         let count =
             (self.candidate_scan).map_or(self.slot_count as usize, |scan| scan.candidate_count);
         // A filter may match nothing after a cancellation.
-        (!self.rows.is_cancelled()).then(|| MatchingSlots::new(words, count))
+        (!self.rows.is_cancelled()).then_some(MatchingSlots { words, count })
     }
 
     /// Returns a bit for each of `added_slots`, and for each indexed slot that `filter` does not reject.
@@ -208,4 +208,38 @@ fn estimate_candidate_scan(table: &Table, filter: &dyn SlotFilter) -> Option<Can
         candidate_count: candidate_count as usize,
         rows_per_candidate: (slot_count / candidate_count.max(1.0)).round() as usize,
     })
+}
+
+impl SearchFilter for MatchingSlots {
+    /// [`SlotFilter::test_slot`] decides for every slot.
+    fn matches_row(&self, _row: u64) -> bool {
+        true
+    }
+
+    fn bind_table(&self, _blocks: Vec<SlotBlock>) -> Option<Box<dyn SlotFilter + '_>> {
+        Some(Box::new(self))
+    }
+}
+
+impl SlotFilter for &MatchingSlots {
+    fn test_slot(&self, slot: u32) -> Option<bool> {
+        let word = self.words.get((slot / u64::BITS) as usize).unwrap_or(&0);
+        Some(word >> (slot % u64::BITS) & 1 == 1)
+    }
+
+    fn estimate_candidate_count(&self) -> f32 {
+        self.count as f32
+    }
+
+    fn select_indexed_slots(&self, block_index: usize, bitmap: &mut BlockBitmap) {
+        let mut blocks = self.words.chunks((SLOTS_PER_BLOCK / u64::BITS) as usize);
+        let words = blocks.nth(block_index).unwrap_or_default();
+        let (used, unused) = bitmap.0.split_at_mut(words.len());
+        used.copy_from_slice(words);
+        unused.fill(0);
+    }
+
+    fn list_unindexed_slots(&self) -> Vec<u32> {
+        Vec::new()
+    }
 }

@@ -23,6 +23,7 @@ mod probe_series;
 mod purge;
 mod query_pacer;
 mod reachability;
+mod region_sampling;
 mod screening;
 mod sweep;
 mod sweep_task;

@@ -1,17 +1,13 @@
 //! Finds regions by merging groups of cells until empty space separates every pair.
 
-use rand::prelude::*;
-
 use super::{Region, Regions};
 use crate::metric::{Metric, compute_inner_product, compute_squared_distance};
-use crate::row_source::RowSource;
-use crate::table::Table;
 
-const GROUP_COUNT: usize = 64;
+pub(crate) const GROUP_COUNT: usize = 64;
 /// Half of a group's sample gives its center. The other half measures its extent, which the first would
 /// underestimate.
-const SAMPLE_SIZE: usize = 64;
-const MIN_SAMPLE_SIZE: usize = 16;
+pub(crate) const SAMPLE_SIZE: usize = 64;
+pub(crate) const MIN_SAMPLE_SIZE: usize = 16;
 /// The least distance of two regions, in sums of their standard deviations along the line between them. The
 /// halves of one Gaussian have 1.3.
 const MIN_SEPARATION: f64 = 2.5;
@@ -40,24 +36,13 @@ struct Sample {
     products: Vec<f64>,
 }
 
-/// Returns `None` if the table has only one region.
-pub(super) fn find_regions(table: &Table, rows: &(impl RowSource + ?Sized)) -> Option<Regions> {
-    let rng = &mut SmallRng::seed_from_u64(table.state.get_counters().change_count);
-    let mut groups = Vec::new();
-    for group in (table.cells.get()?).group_cells(GROUP_COUNT, SAMPLE_SIZE, rng) {
-        raftvec_priority::yield_if_due();
-        let originals = table.read_originals(&group.sampled_slots, rows, &mut Vec::new());
-        let mut vectors = Vec::from_iter(originals.into_iter().map(|original| original.vector));
-        vectors.shuffle(rng);
-        if vectors.len() >= MIN_SAMPLE_SIZE {
-            groups.push((group.row_count as f64, vectors));
-        }
-    }
+/// Returns `None` if the table has only one region. `groups` has the row count and a shuffled sample of each group.
+pub(crate) fn find_regions(groups: &[(f64, Vec<Vec<f32>>)], metric: Metric) -> Option<Regions> {
     let vectors = groups.iter().flat_map(|(_, vectors)| vectors);
     let norms = vectors.map(|vector| compute_inner_product(vector, vector).sqrt() as f32);
-    let is_dot = table.context.config.metric == Metric::Dot;
+    let is_dot = metric == Metric::Dot;
     let query_norm = is_dot.then(|| norms.fold(0.0, f32::max));
-    let clusters = merge_clusters(create_clusters(&groups));
+    let clusters = merge_clusters(create_clusters(groups));
     let regions = Vec::from_iter(clusters.into_iter().map(|(_, cluster)| Region {
         center: cluster.center,
         radius: cluster.squared_radius.sqrt(),

@@ -9,9 +9,8 @@ mod detection;
 
 use std::time::{Duration, Instant};
 
+pub(crate) use self::detection::{GROUP_COUNT, MIN_SAMPLE_SIZE, SAMPLE_SIZE, find_regions};
 use crate::metric::{compute_inner_product, compute_squared_distance};
-use crate::row_source::RowSource;
-use crate::table::Table;
 use crate::table_state::Counters;
 
 /// A detection is due after one change of the graph per this many slots, and at least the next number.
@@ -69,12 +68,12 @@ pub(crate) struct RegionDetection {
     /// Most tables have none.
     pub regions: Option<Regions>,
     /// The table's `change_count` at the start.
-    change_count: u64,
-    start_time: Instant,
+    pub change_count: u64,
+    pub start_time: Instant,
 }
 
 impl RegionDetection {
-    fn is_outdated(&self, counters: Counters, max_age: Duration) -> bool {
+    pub fn is_outdated(&self, counters: Counters, max_age: Duration) -> bool {
         let change_count = counters.change_count.saturating_sub(self.change_count);
         let limit = MIN_URGENT_CHANGE_COUNT.max(u64::from(counters.slot_count) / SLOTS_PER_CHANGE);
         change_count >= limit
@@ -84,39 +83,6 @@ impl RegionDetection {
     pub fn get_memory_bytes(&self) -> usize {
         let regions = self.regions.iter().flat_map(|regions| &regions.regions);
         (regions.map(|region| size_of::<Region>() + size_of_val(&region.center[..]))).sum()
-    }
-}
-
-impl Table {
-    /// Queries check this too, because the last writes may precede the time at which it becomes true.
-    pub fn is_region_detection_due(&self) -> bool {
-        let (state, counters) = (self.state.pin_search_state(), self.state.get_counters());
-        state.has_complete_cells
-            && state.is_graph_usable
-            && (self.region_detection.load().as_ref()).is_none_or(|detection| {
-                detection.is_outdated(counters, self.context.max_region_age)
-            })
-    }
-
-    /// Replaces the table's regions with those of a new sample, in about 40 ms at 128 dimensions.
-    pub fn detect_regions(&self, rows: &(impl RowSource + ?Sized)) {
-        let detection = RegionDetection {
-            change_count: self.state.get_counters().change_count,
-            start_time: Instant::now(),
-            regions: detection::find_regions(self, rows),
-        };
-        self.region_detection.store(Some(detection.into()));
-    }
-
-    /// Treats the table as one region from now on.
-    #[cfg(test)]
-    pub fn disable_regions(&self) {
-        let detection = RegionDetection {
-            change_count: u64::MAX,
-            start_time: Instant::now(),
-            regions: None,
-        };
-        self.region_detection.store(Some(detection.into()));
     }
 }
 
