@@ -30,9 +30,12 @@ One cost of journal 2240: through a proxy, a tenant key's keyed write now counts
 
 | Tests | Verdict |
 |---|---|
-| The four of the forwarding | Their code is gone. `partly_applied_write_is_504` checks the token and the unfinished shards, and `test_large_payload_edit_finishes` the timeout, though no longer through a proxy without a key. The rate limit's has no successor. |
+| The four of the forwarding | Their code is gone. `partly_applied_write_is_504` checks the token and the unfinished shards, and `test_large_payload_edit_finishes` the timeout. It had lost the edit through a proxy without an idempotency key, and has it again. The rate limit's had no successor, and now has `tests/test_proxy_rate_limit.py`. |
 | The two of the replacement limit | As strict: they check atomicity and the retry, and a store test checks that a refusal changes nothing. |
-| The model's `unlinked_count` | Weaker than its reason requires: it is ignored during every bulk write, also the deletes and edits for which it held. |
+| The model's `unlinked_count` | It was ignored during every bulk write, also the deletes and edits for which it held. Now it is ignored only during a replacement, so the test is as strict as before. |
 | The throttle's expiry | As strict for the tenant and the timeout. `has_ended_copy` is tested in the store, but no test checks that the throttle uses it. Without that it would last 5 s longer. |
 | Pinning after a failed move | The same three cases, and the backoff in addition. |
-| The script of the blocked gRPC port | It passes with real processes, but only a test with mocks replaced it. |
+| The script of the blocked gRPC port | Only a test with mocks had replaced it. Now `test_write_with_a_short_timeout_reaches_a_leader_whose_grpc_port_is_blocked` runs it on real processes. That takes 6 s, and fails with a build from before journal 2243. |
+
+The test that a write to one shard counts once fails for a tenant of two shards, so it detects a second call for each write. It passes while the node or the proxy is
+paused repeatedly for 0.03 to 2 s (8 runs). A slow machine can only hide an extra call, since the limit's bucket refills meanwhile.

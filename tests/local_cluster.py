@@ -105,8 +105,19 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(binary, directory, *, racks=("r1", "r2", "r3"), arguments=(), admin_key=None):
-    """Runs an initialized cluster with one node for each element of `racks`."""
+def run_cluster(  # noqa: PLR0913 - the options are keyword-only
+    binary,
+    directory,
+    *,
+    racks=("r1", "r2", "r3"),
+    arguments=(),
+    node_arguments=None,
+    admin_key=None,
+):
+    """Runs an initialized cluster with one node for each element of `racks`.
+
+    `node_arguments` has a list of further arguments for each node.
+    """
     with contextlib.ExitStack() as stack:
         runtime_directory = stack.enter_context(tempfile.TemporaryDirectory(dir=TMPFS_DIRECTORY))
         ips = [stack.enter_context(reserve_loopback_ip()).getsockname()[0] for _ in racks]
@@ -115,6 +126,7 @@ def run_cluster(binary, directory, *, racks=("r1", "r2", "r3"), arguments=(), ad
         for number, (ip, rack) in enumerate(zip(ips, racks, strict=True), start=1):
             name = f"n{number}"
             options = [f"--rack={rack}", f"--runtime-dir={Path(runtime_directory, name)}"]
+            options += node_arguments[number - 1] if node_arguments else []
             nodes.append(Node(name, ip, directory, command + options))
             stack.callback(nodes[-1].kill)
         cluster = Cluster(nodes)

@@ -39,14 +39,15 @@ def test_large_payload_edit_finishes(binary, tmp_path):
             points = [{"id": id_, "vector": [id_], "payload": payload} for id_ in ids]
             client.put(f"{PATH}/points", json={"points": points}).raise_for_status()
         confine_to_one_core(cluster.nodes)
-        for server, headers in [
-            (cluster.nodes[0], {"api-key": "admin-key"}),
-            (proxy, {"api-key": "acme-key", "idempotency-key": "1"}),
+        for owner, server, headers in [
+            ("node", cluster.nodes[0], {"api-key": "admin-key"}),
+            ("proxy", proxy, {"api-key": "admin-key"}),
+            ("keyed", proxy, {"api-key": "acme-key", "idempotency-key": "1"}),
         ]:
-            edit = {"payload": {"owner": server.name}, "filter": {}, "shard_key": "acme"}
+            edit = {"payload": {"owner": owner}, "filter": {}, "shard_key": "acme"}
             url = f"{server.url}{PATH}/points/payload"
             response = httpx.post(url, json=edit, headers=headers, timeout=TIMEOUT_S)
-            assert response.status_code == 200, response.text
-            query = {"filter": {"must": [{"key": "owner", "match": {"value": server.name}}]}}
+            assert response.status_code == 200, (owner, response.text)
+            query = {"filter": {"must": [{"key": "owner", "match": {"value": owner}}]}}
             response = client.post(f"{PATH}/points/count", json=query)
             assert response.json()["result"]["count"] == ITEM_COUNT

@@ -28,6 +28,7 @@ pub struct CheckedReplica {
     history: Vec<(Bytes, Result<WriteResponse>)>,
     /// A write that was planned before the writes since then.
     planned_write: Option<(&'static str, Write, WritePlan)>,
+    has_unfinished_replacement: bool,
 }
 
 impl CheckedReplica {
@@ -41,6 +42,7 @@ impl CheckedReplica {
             random: Random::seed_from_u64(seed),
             history: Vec::new(),
             planned_write: None,
+            has_unfinished_replacement: false,
         }
     }
 
@@ -116,8 +118,10 @@ impl CheckedReplica {
         }
         let (log_index, command) = self.replica.log.last().unwrap().clone();
         if self.replica.shard.has_bulk_write(tenant) {
+            self.has_unfinished_replacement = operation.is_replacement();
             self.check_reads(&self.replica.shard.clone());
             while self.replica.continue_bulk_write(tenant) {}
+            self.has_unfinished_replacement = false;
             result.as_mut().unwrap().token = Some(self.replica.shard.create_token());
         }
         let outcome = result.as_ref().map(|response| response.affected_count);
@@ -169,12 +173,18 @@ impl CheckedReplica {
                 };
                 check_query(&reader, tenant, query);
             }
-            check_description(&reader, &self.model, &[tenant]);
+            check_description(
+                &reader,
+                &self.model,
+                &[tenant],
+                self.has_unfinished_replacement,
+            );
         }
         check_description(
             &create_reader(""),
             &self.model,
             &Vec::from_iter(self.model.tenants.values()),
+            self.has_unfinished_replacement,
         );
     }
 }
@@ -218,12 +228,17 @@ fn check_query(reader: &Reader, tenant: &ModelTenant, query: Query) {
     }
 }
 
-fn check_description(reader: &Reader, model: &Model, tenants: &[&ModelTenant]) {
+fn check_description(
+    reader: &Reader,
+    model: &Model,
+    tenants: &[&ModelTenant],
+    has_unfinished_replacement: bool,
+) {
     // The rows of a full cell count as unlinked until maintenance has moved them.
     while reader.shard.get_unlinked_count() > 0 && reader.shard.run_index_maintenance() {}
     let mut description = reader.get_description();
     // A row that a bulk replacement has overwritten stays in its cell while the earlier view needs it.
-    if reader.shard.has_bulk_write("") {
+    if has_unfinished_replacement {
         (description.generations.iter_mut()).for_each(|status| status.unlinked_count = 0);
     }
     let expected_statuses = model.generations.iter().map(|name| GenerationStatus {
