@@ -1,6 +1,7 @@
 """Approximate offset pages repeat ids if they come from different replicas.
 
-With --control, one replica answers all pages.
+With --control, the table has no graph.
+The low --graph-threshold stands for a table that is large enough to prefer its graph.
 """
 
 import numpy as np
@@ -18,7 +19,7 @@ def find_violations():
     def generate_vectors(count):
         return (rng.normal(size=(count, 16)) @ centers).round(2).tolist()
 
-    with Cluster() as cluster:
+    with Cluster(options=[] if IS_CONTROL else ["--graph-threshold=8000"]) as cluster:
         cluster.create_collection("c", vectors={"size": 128, "distance": "Euclid"})
         for first_id in range(0, 60_000, 2_000):
             ids = list(range(first_id, first_id + 2_000))
@@ -33,7 +34,7 @@ def find_violations():
         for vector in generate_vectors(200):
             ids = set()
             for page_index in range(5):
-                node = 0 if IS_CONTROL else page_index % 3
+                node = page_index % 3
                 body = {"query": vector, "offset": 10 * page_index}
                 page = cluster.call(node, "POST", f"{COLLECTION}/points/query", body, LOCAL_ROUTING)
                 ids |= {hit["id"] for hit in page["points"]}
