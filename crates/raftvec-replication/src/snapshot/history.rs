@@ -64,6 +64,11 @@ impl SaveHistory {
         total.byte_count += backlog.byte_count;
         total.apply_duration += backlog.apply_duration;
         total.derived_work.unsaved_duration += backlog.derived_work.unsaved_duration;
+        // An idle group saves derived work despite the write budget. The excess of all those saves
+        // would prevent the next one for minutes after writes resume (journal 2410).
+        if backlog.byte_count == 0 {
+            self.excess_bytes = self.excess_bytes.min(WRITE_BURST_BYTES);
+        }
         self.excess_bytes =
             (self.excess_bytes + written_bytes).saturating_sub(self.get_write_budget(backlog));
         self.saved_appended_bytes = backlog.total_appended_bytes;
@@ -131,6 +136,27 @@ mod tests {
             }
         }
         assert!((7 * LOG_BYTES..9 * LOG_BYTES).contains(&written_bytes));
+    }
+
+    #[test]
+    fn saves_of_an_idle_group_do_not_prevent_the_saves_of_later_writes() {
+        const SAVE_BYTES: u64 = 16 << 20;
+        let (mut history, idle_backlog) = (SaveHistory::default(), Backlog::default());
+        for save_count in 1..=100 {
+            history.record_save(&idle_backlog, SAVE_BYTES, Duration::ZERO);
+            assert_eq!(
+                history.is_write_budget_exceeded(&idle_backlog),
+                save_count * SAVE_BYTES > WRITE_BURST_BYTES
+            );
+        }
+        let is_exceeded = |byte_count| {
+            history.is_write_budget_exceeded(&Backlog {
+                byte_count,
+                ..Backlog::default()
+            })
+        };
+        assert!(is_exceeded(SAVE_BYTES / WRITE_BUDGET_FACTOR - 1));
+        assert!(!is_exceeded(SAVE_BYTES / WRITE_BUDGET_FACTOR));
     }
 
     #[test]
