@@ -3,7 +3,7 @@
 **Problem.** `restart --rows 3100000 --dimension 768 --payloads --cores-per-node 8 --query-rate 1500 --write-rate 500 --phase-s 5` had a query p99 of 101, 148 and 101 ms in its warm restart,
 and 39 to 46 ms in the cold one that follows (6ccdb377, on an idle machine without permission to lock memory).
 
-**One difference between the two is found and removed: no replica saved in the first minute of writes after the load. Whether that was the cause of the p99 is not shown.**
+**One difference between the two is found and removed: the replicas did not save in 45 s of writes after the load, unless they restarted. Whether that was the cause of the p99 is not shown.**
 
 ## Method
 
@@ -16,7 +16,7 @@ While a graph is built after the load, the group is idle and has no unlinked row
 Those saves were still charged to it. The 62 to 81 saves at the load's last log index wrote 0.9 to 1.0 GB, and 500 writes/s repay about 10 MB/s. Until then, the recovery budget had no effect.
 
 - **The first restart loaded a snapshot from before any query,** without audit classes or scan costs ([2161](2161-saved-audits.md)). On 6ccdb377, such a table scans in its queries to measure and to audit
-  ([2220](2220-audits-in-the-background.md)). A restarted process has no excess and saved within 2 s, so the second restart had them. This fits "only the first restart", whatever the page cache holds.
+  ([2220](2220-audits-in-the-background.md)). A restarted process has no excess and saved within 2 s of serving, so the second restart had them. This fits "only the first restart", whatever the page cache holds.
 - **The last replica to finish its calibration did not save it.** The writes began before its next check, so it was no longer idle. A restart would have scanned until it had calibrated again.
 
 ## Decision
@@ -52,7 +52,7 @@ Compilers ran on the same cores, and the median latency was 4 to 540 ms. No answ
 | Suspect | Result |
 |---|---|
 | Pages that are cached but not mapped | Excluded by the code: a mapped file's every page is touched before its use, and a replica is cold until its vectors and index are loaded. |
-| Payload indexes being rebuilt | Filters and payloads had under 5% of the samples in each half second of one profile, after the first restart. |
+| Payload indexes being rebuilt | Filters and payloads had under 6% of the samples in each half second of one profile, which began some seconds after the first restart. |
 | Unlinked rows | 4,880 in the first warm restart, and 4,820 in the cold one. |
 | Copying files without permission to lock memory | **Not excluded.** Both restarts copy, but the warm one copies faster while it serves. |
 | Scans of unverified truncated beams | **Not excluded.** They remain in the query, and a snapshot of the first seconds has verified few classes. |
