@@ -33,3 +33,7 @@ The clock stopped when its replica had answered a linearizable query, hybrid or 
 **The gate of 1.5 is missed with one tenant, and the ratio grows with the size.** Wall times, 0.2 to 4.7 s, mostly show the machine's load. The field enlarged the data directory by 36 to 43%, and added about 1.1 µs of CPU time
 for each item to a warm restart. That was not profiled. The likely cause is that a load copies the posting lists, validates them, and recomputes their bitmaps and bounds ([1560](1560-sparse-posting-lists.md)).
 Larger dense vectors should lower the ratios.
+
+## Not measured
+
+Queries per CPU-second beside Qdrant, because no binary of it was available. That gate remains unchecked.
