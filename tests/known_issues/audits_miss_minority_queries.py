@@ -11,8 +11,8 @@ import numpy as np
 from harness.cluster import Cluster
 from harness.script import IS_CONTROL, run_script, wait_until
 
-COLLECTION, MIN_RECALL, K = "/collections/c", 0.95, 4
-DIMENSION, LANGUAGE_COUNT, PASSAGE_COUNT = 128, 4 if IS_CONTROL else 100, 200_000
+COLLECTION, MIN_RECALL, K = "/collections/c", 0.95, 1
+DIMENSION, LANGUAGE_COUNT, PASSAGE_COUNT = 128, 4 if IS_CONTROL else 500, 200_000
 POOL_SIZE, BATCH_SIZE, BATCH_COUNT = 800, 20, 1_000
 MINORITY_SHARE = 0.05
 rng = np.random.default_rng(1)
@@ -41,7 +41,7 @@ def generate_vectors():
 
 def find_violations():
     vectors, queries = generate_vectors()
-    expected_ids = [set(np.argpartition(-vectors @ query, K)[:K].tolist()) for query in queries]
+    expected_ids = [set(np.argpartition(-(vectors @ query), K)[:K].tolist()) for query in queries]
     recalls = []
     with Cluster(1, options=["--graph-threshold=8000"]) as cluster:
         config = {"size": DIMENSION, "distance": "Cosine"}

@@ -29,6 +29,11 @@ const BREAK_EVEN_TO_TRUNCATED_WIDTH_RATIO: f32 = 4.0;
 /// A query with a greater distance ratio scans. It is outside tight clusters, such as near duplicates,
 /// whose edges lead to few other clusters (journal 205).
 const MAX_DISTANCE_RATIO: f32 = 10.0;
+/// Without cells, a query whose sparseness is this many times an extreme row's may be in a small distant topic,
+/// whose rows no margin reaches (journal 2371).
+const ISOLATED_SPARSENESS_RATIO: f32 = 2.0;
+/// Without cells, multiplies the margin in a `Dot` table whose norms vary (journal 2371).
+const VARIED_NORM_MARGIN_FACTOR: f32 = 2.0;
 /// A query is far from its matches unless this many are near.
 const NEAR_MATCH_COUNT: usize = 4;
 /// Limits the effect of a selectivity that was estimated from few matches.
@@ -59,6 +64,7 @@ pub(crate) struct RecordSearch<'a, R> {
     cost_model: CostModel,
     /// False until a loaded table has computed them, and if the query needs a field that they lack.
     has_sketches: bool,
+    has_varied_linked_norms: bool,
     /// Replaces the cost of a scan of the records as that of the alternative to the graph.
     pub scan_cost: Option<usize>,
     /// If set, the table's audit decides whether the graph may answer, and raises the margin.
@@ -99,6 +105,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             counters: table.state.get_counters(),
             cost_model,
             has_sketches,
+            has_varied_linked_norms: state.has_varied_linked_norms,
             scan_cost: None,
             is_audited: false,
             plan: None,
@@ -213,6 +220,9 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             (self.calibrations).get_effort(effective_rank, features, change_count)
         }?;
         effort.mean_width = effort.mean_width.max(rank as f32);
+        if self.has_varied_linked_norms {
+            effort.margin *= VARIED_NORM_MARGIN_FACTOR;
+        }
         let audit_factor = self.plan.map_or(1.0, |plan| plan.margin_factor);
         Some(effort.scale_margin(factor * audit_factor))
     }
@@ -231,13 +241,35 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             .then_some(effort)
     }
 
+    /// Returns whether a query of a table without cells is far from all ordinary rows, and may scan. Long scans use
+    /// the audits' budget. Queries that are too frequent for it are in the sample that calibrates the margins.
+    fn try_admit_isolated_scan(&self, features: QueryFeatures) -> bool {
+        let probes = self.calibrations.get_probe_calibration();
+        if self.is_audited
+            || !probes.is_some_and(|probes| {
+                features.sparseness > ISOLATED_SPARSENESS_RATIO * probes.get_extreme_sparseness()
+            })
+        {
+            return false;
+        }
+        let (context, scan_time) = (
+            &self.table.context,
+            self.cost_model.convert_to_duration(self.get_scan_cost()),
+        );
+        scan_time < context.long_scan_time
+            || (context.audit_budget).try_charge_scan((context.are_queries_late)(), scan_time)
+    }
+
     /// Expands `search` for the nearest `rank` nodes, unless a scan is cheaper. Returns the greatest
     /// effective rank that the search covers.
     fn expand_search(&mut self, search: &mut BeamSearch, rank: usize) -> Option<usize> {
         self.find_effort(rank, search.get_width())?;
         // A later expansion may have the ratio that stands for a filter's distant matches.
         let (is_first, features) = (search.get_width() == 0, search.assess_query());
-        if is_first && features.distance_ratio > MAX_DISTANCE_RATIO {
+        if is_first
+            && (features.distance_ratio > MAX_DISTANCE_RATIO
+                || self.try_admit_isolated_scan(features))
+        {
             return None;
         }
         let effort = self.get_calibrated_effort(rank, features)?;

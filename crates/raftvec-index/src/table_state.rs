@@ -165,6 +165,8 @@ pub(crate) struct SearchState {
     pub has_complete_cells: bool,
     pub has_graph: bool,
     pub has_varied_norms: bool,
+    /// A table with cells then has no usable graph.
+    pub has_varied_linked_norms: bool,
 }
 
 impl SearchState {
@@ -177,6 +179,7 @@ impl SearchState {
             has_complete_cells: state.has_complete_cells,
             has_graph: state.has_graph,
             has_varied_norms: state.has_varied_norms,
+            has_varied_linked_norms: !state.norms.has_equal_norms(),
         }
     }
 
@@ -189,6 +192,7 @@ impl SearchState {
             && self.has_complete_cells == state.has_complete_cells
             && self.has_graph == state.has_graph
             && self.has_varied_norms == state.has_varied_norms
+            && self.has_varied_linked_norms != state.norms.has_equal_norms()
     }
 }
 

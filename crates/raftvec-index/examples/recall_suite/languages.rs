@@ -67,6 +67,8 @@ pub fn create_languages(name: &str, seed: u64) -> Option<Distribution> {
         "languages_with_topics" => (parameters.content_norm, parameters.topic_count) = (2.0, 300),
         "forty_languages" => parameters.language_count = 40,
         "hundred_languages" => parameters.language_count = 100,
+        "fifty_languages" => (parameters.language_count, parameters.dimension) = (50, 96),
+        "two_hundred_languages" => parameters.language_count = 200,
         _ => return None,
     }
     let Parameters {

@@ -109,6 +109,15 @@ impl AuditBudget {
         }
     }
 
+    /// Returns whether a query of a table without audits may scan for about `scan_time`, and charges that.
+    pub fn try_charge_scan(&self, are_queries_late: bool, scan_time: Duration) -> bool {
+        let urgency = match are_queries_late {
+            true => Urgency::Routine,
+            false => Urgency::Urgent,
+        };
+        (self.try_charge_audit(urgency, Duration::ZERO, scan_time)).is_some()
+    }
+
     /// Refills the buckets for a graph search of `search_time`. Returns a charge if it may be audited by a
     /// scan of about `scan_time`.
     pub(super) fn try_charge_audit(

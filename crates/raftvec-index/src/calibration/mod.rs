@@ -193,6 +193,10 @@ impl ProbeCalibration {
         (signals.zip(self.signal_thresholds)).any(|(signal, threshold)| signal > threshold)
     }
 
+    pub fn get_extreme_sparseness(&self) -> f32 {
+        self.signal_thresholds[SPARSENESS_INDEX]
+    }
+
     /// Returns the number of stored rows that are probes.
     pub fn get_probe_count(&self) -> usize {
         if self.is_provisional {

@@ -39,7 +39,11 @@ impl CellIndex {
         cells.truncate(MAX_CELL_COUNT);
         let centroids = Vec::from_iter(cells.iter().map(|cell| cell.centroid.decode_vector()));
         let mut groups: Vec<Vec<&Cell>> = vec![Vec::new(); group_count];
-        for (cell, group_index) in cells.iter().zip(cluster_vectors(&centroids, group_count)) {
+        for (cell, group_index) in
+            cells
+                .iter()
+                .zip(cluster_vectors(&centroids, group_count, ITERATION_COUNT))
+        {
             groups[group_index].push(cell);
         }
         let sample_group = |cells: &Vec<&Cell>| {
@@ -65,7 +69,11 @@ impl CellIndex {
 
 /// Returns the cluster index of each of `vectors`. Each seed is the vector farthest from the earlier seeds, so
 /// that a small distant cluster gets one.
-fn cluster_vectors(vectors: &[Vec<f32>], cluster_count: usize) -> Vec<usize> {
+pub(crate) fn cluster_vectors(
+    vectors: &[Vec<f32>],
+    cluster_count: usize,
+    iteration_count: usize,
+) -> Vec<usize> {
     // The squared distance from the nearest center, and that center's index.
     let mut assignments = vec![(f32::MAX, 0); vectors.len()];
     for index in 0..cluster_count.min(vectors.len()) {
@@ -74,7 +82,7 @@ fn cluster_vectors(vectors: &[Vec<f32>], cluster_count: usize) -> Vec<usize> {
             assign_nearer_vectors(vectors, seed, index, &mut assignments);
         }
     }
-    for _ in 0..ITERATION_COUNT {
+    for _ in 0..iteration_count {
         let dimension = vectors.first().map_or(0, Vec::len);
         let mut means = vec![(0.0, vec![0.0; dimension]); cluster_count];
         for (vector, (distance, index)) in vectors.iter().zip(&mut assignments) {

@@ -40,6 +40,7 @@ mod writer;
 
 pub use file::{CellFiles, LoadedCells, SavedCells};
 pub use frame::Frame;
+pub(crate) use grouping::cluster_vectors;
 pub use index::CellIndex;
 pub(crate) use memory_estimate::estimate_cell_bytes;
 pub use partition::{CellCapture, Placement};

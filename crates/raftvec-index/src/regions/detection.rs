@@ -1,9 +1,11 @@
 //! Finds regions by merging groups of cells until empty space separates every pair.
 
+use rand::prelude::*;
+
 use super::{Region, Regions};
+use crate::cells::cluster_vectors;
 use crate::metric::{Metric, compute_inner_product, compute_squared_distance};
 
-pub(crate) const GROUP_COUNT: usize = 64;
 /// Half of a group's sample gives its center. The other half measures its extent, which the first would
 /// underestimate.
 pub(crate) const SAMPLE_SIZE: usize = 64;
@@ -18,6 +20,15 @@ const MIN_EXCESS_SHARE: f64 = 0.2;
 /// barely pass them, and each region costs the queries a beam.
 const SMALL_CLUSTER_RATIO: f64 = 16.0;
 const SMALL_CLUSTER_FACTOR: f64 = 1.3;
+
+/// A fine detection divides the sampled rows into groups of about this many, by the next number of iterations.
+const ROWS_PER_FINE_GROUP: usize = 48;
+const FINE_ITERATION_COUNT: usize = 6;
+/// The median squared distance of fine regions, in squared radii. Farther ones rarely hold each other's results.
+const MAX_FINE_DISTANCE_RATIO: f64 = 1.4;
+
+/// A number of rows, and a shuffled sample of them.
+pub(crate) type Group = (f64, Vec<Vec<f32>>);
 
 /// The groups of cells that have been merged.
 struct Cluster {
@@ -36,13 +47,62 @@ struct Sample {
     products: Vec<f64>,
 }
 
-/// Returns `None` if the table has only one region. `groups` has the row count and a shuffled sample of each group.
-pub(crate) fn find_regions(groups: &[(f64, Vec<Vec<f32>>)], metric: Metric) -> Option<Regions> {
+/// Returns `None` if the table has only one region.
+pub(crate) fn find_regions(groups: &[Group], metric: Metric) -> Option<Regions> {
+    merge_groups(groups, metric, usize::MAX)
+}
+
+/// Finds regions that are so many or so small that cells or their groups mix them (journal 2370). Returns `None`
+/// unless they are near each other.
+pub(crate) fn find_fine_regions(
+    groups: Vec<Group>,
+    metric: Metric,
+    rng: &mut SmallRng,
+) -> Option<Regions> {
+    let groups = regroup_rows(groups, rng);
+    // `find_regions` finds a region with an eighth of the samples, so such a cluster is a cloud of topics.
+    let sample_count: usize = groups.iter().map(|(_, vectors)| vectors.len() / 2).sum();
+    let found = merge_groups(&groups, metric, sample_count / 8)?;
+    let mut ratios = Vec::new();
+    for (index, first) in found.regions.iter().enumerate() {
+        raftvec_priority::yield_if_due();
+        ratios.extend(found.regions[..index].iter().map(|second| {
+            compute_squared_distance(&first.center, &second.center) / (first.radius * second.radius)
+        }));
+    }
+    ratios.sort_unstable_by(f64::total_cmp);
+    (ratios[ratios.len() / 2] <= MAX_FINE_DISTANCE_RATIO).then_some(found)
+}
+
+/// Divides the sampled rows by k-means.
+fn regroup_rows(groups: Vec<Group>, rng: &mut SmallRng) -> Vec<Group> {
+    let (mut weights, mut vectors) = (Vec::new(), Vec::new());
+    for (row_count, sample) in groups {
+        weights.extend(vec![row_count / sample.len() as f64; sample.len()]);
+        vectors.extend(sample);
+    }
+    let group_count = vectors.len().div_ceil(ROWS_PER_FINE_GROUP);
+    let indexes = cluster_vectors(&vectors, group_count, FINE_ITERATION_COUNT);
+    let mut groups = vec![Group::default(); group_count];
+    for ((vector, weight), index) in vectors.into_iter().zip(weights).zip(indexes) {
+        groups[index].0 += weight;
+        groups[index].1.push(vector);
+    }
+    groups.retain(|(_, sample)| sample.len() >= MIN_SAMPLE_SIZE);
+    for (_, sample) in &mut groups {
+        sample.shuffle(rng);
+        sample.truncate(SAMPLE_SIZE);
+    }
+    groups
+}
+
+/// Returns `None` if one region remains, or as soon as a merged one exceeds `max_sample_count`.
+fn merge_groups(groups: &[Group], metric: Metric, max_sample_count: usize) -> Option<Regions> {
     let vectors = groups.iter().flat_map(|(_, vectors)| vectors);
     let norms = vectors.map(|vector| compute_inner_product(vector, vector).sqrt() as f32);
     let is_dot = metric == Metric::Dot;
     let query_norm = is_dot.then(|| norms.fold(0.0, f32::max));
-    let clusters = merge_clusters(create_clusters(groups));
+    let clusters = merge_clusters(create_clusters(groups), max_sample_count)?;
     let regions = Vec::from_iter(clusters.into_iter().map(|(_, cluster)| Region {
         center: cluster.center,
         radius: cluster.squared_radius.sqrt(),
@@ -53,8 +113,7 @@ pub(crate) fn find_regions(groups: &[(f64, Vec<Vec<f32>>)], metric: Metric) -> O
     })
 }
 
-/// `groups` has the row count and a sample of each group.
-fn create_clusters(groups: &[(f64, Vec<Vec<f32>>)]) -> Vec<Cluster> {
+fn create_clusters(groups: &[Group]) -> Vec<Cluster> {
     let compute_center = |(_, vectors): &(f64, Vec<Vec<f32>>)| {
         let (vectors, mut sums) = (&vectors[..vectors.len() / 2], vec![0.0; vectors[0].len()]);
         for vector in vectors {
@@ -83,7 +142,10 @@ fn create_clusters(groups: &[(f64, Vec<Vec<f32>>)]) -> Vec<Cluster> {
 
 /// Merges the least separated pair until all are separated. Returns the remaining clusters, each with its
 /// index in [`Sample::products`].
-fn merge_clusters(clusters: Vec<Cluster>) -> Vec<(usize, Cluster)> {
+fn merge_clusters(
+    clusters: Vec<Cluster>,
+    max_sample_count: usize,
+) -> Option<Vec<(usize, Cluster)>> {
     let mut clusters = Vec::from_iter(clusters.into_iter().enumerate());
     // The separation of each pair, and its indexes.
     let mut pairs = Vec::new();
@@ -105,6 +167,9 @@ fn merge_clusters(clusters: Vec<Cluster>) -> Vec<(usize, Cluster)> {
             clusters.swap_remove(position.expect("a pair has two clusters"))
         });
         let share = merged.1.absorb_cluster(other.1);
+        if merged.1.samples.len() > max_sample_count {
+            return None;
+        }
         for (_, cluster) in clusters.iter_mut().chain([&mut merged]) {
             for Sample { products, .. } in &mut cluster.samples {
                 products[indexes[0]] += share * (products[indexes[1]] - products[indexes[0]]);
@@ -117,7 +182,7 @@ fn merge_clusters(clusters: Vec<Cluster>) -> Vec<(usize, Cluster)> {
         );
         clusters.push(merged);
     }
-    clusters
+    Some(clusters)
 }
 
 /// Returns a separation that is at least 1 for two regions, and the clusters' indexes.

@@ -9,7 +9,9 @@ mod detection;
 
 use std::time::{Duration, Instant};
 
-pub(crate) use self::detection::{GROUP_COUNT, MIN_SAMPLE_SIZE, SAMPLE_SIZE, find_regions};
+pub(crate) use self::detection::{
+    Group, MIN_SAMPLE_SIZE, SAMPLE_SIZE, find_fine_regions, find_regions,
+};
 use crate::metric::{compute_inner_product, compute_squared_distance};
 use crate::table_state::Counters;
 
@@ -69,6 +71,8 @@ pub(crate) struct RegionDetection {
     pub regions: Option<Regions>,
     /// The table's `change_count` at the start.
     pub change_count: u64,
+    /// The `change_count` from which [`find_fine_regions`] runs if [`find_regions`] finds none.
+    pub next_fine_change_count: u64,
     pub start_time: Instant,
 }
 
@@ -95,6 +99,7 @@ mod tests {
         let detection = RegionDetection {
             regions: None,
             change_count: 1_000_000,
+            next_fine_change_count: 0,
             start_time: Instant::now(),
         };
         for (change_count, max_age, expected) in [

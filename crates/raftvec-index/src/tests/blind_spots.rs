@@ -1,11 +1,12 @@
 //! Recall on inputs for which the graph alone misses the promise.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use rand::prelude::*;
 
 use super::data::{DistantTopics, Generator, list_seeds, map_components};
-use super::fixture::{Fixture, MIN_RECALL};
+use super::fixture::{Fixture, LONG_SCAN_TIME, MIN_RECALL};
 use crate::{Metric, Neighbor, normalize_vector};
 
 const GRAPH_THRESHOLD: usize = 1000;
@@ -97,12 +98,28 @@ fn check_distant_topics(seed: u64, first_count: usize, shuffled_count: usize, is
     assert!(fixture.index.get_statistics().graph_search_count > 100);
 }
 
-/// A known issue: one topic has a recall of 0.947 at k = 10. See journal/2340-review-of-changed-tests.md.
 #[test]
-#[should_panic(expected = "is less than 0.95")]
 fn small_distant_topics_of_a_shuffled_import_are_found_before_the_conversion() {
     let (fixture, query_sets) = build_distant_topics(11, 0, 50_000, true);
     assert_recall_of_sets(&fixture, &query_sets);
+}
+
+#[test]
+fn long_scans_for_distant_topics_stop_when_the_audit_budget_is_spent() {
+    LONG_SCAN_TIME.set(Duration::ZERO);
+    let (fixture, query_sets) = build_distant_topics(11, 0, 20_000, true);
+    let count_scans = |query_count| {
+        let old_count = fixture.index.get_scan_count();
+        for query in query_sets[3].iter().cycle().take(query_count) {
+            fixture.search(query, 10, None);
+        }
+        fixture.index.get_scan_count() - old_count
+    };
+    let scan_counts = [30, 300, 30].map(count_scans);
+    assert!(
+        scan_counts[0] > 15 && scan_counts[2] < 5,
+        "scan_counts={scan_counts:?}"
+    );
 }
 
 #[test]
@@ -151,9 +168,7 @@ fn dot_queries_of_a_dense_subtopic_find_older_rows_also_after_a_restart_and_an_u
     }
 }
 
-/// A known issue: the recall is 0.92 at k = 1. See journal/2340-review-of-changed-tests.md.
 #[test]
-#[should_panic(expected = "is less than 0.95")]
 fn dot_queries_of_a_dense_subtopic_find_older_rows_before_the_conversion() {
     let (fixture, query_sets) = build_dense_subtopics(13);
     assert_recall_of_sets(&fixture, &query_sets);

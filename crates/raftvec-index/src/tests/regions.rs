@@ -115,9 +115,7 @@ fn rare_paraphrases_of_any_norm_are_found_with_dot() {
     }
 }
 
-/// A known issue: the audits need several samples of a new kind of query. See journal/2200-regions.md.
 #[test]
-#[should_panic(expected = "the first paraphrases have recall=")]
 fn first_paraphrases_are_found_among_a_hundred_languages() {
     let mut corpus = Corpus::new(Metric::Cosine, 100, 4);
     for (index, content) in (0..).zip(sample_directions(&mut corpus.generator, 5000, 0.6)) {
