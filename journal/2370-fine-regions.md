@@ -26,7 +26,7 @@ The recall suite ran once for each line, with seeds 2370 and 2371, debug asserti
 | `hundred_languages` | 60,000 | 1.000 | 1.000 | 5.5 |
 | `two_hundred_languages` | 100,000 | 1.000 | 1.000 | 11.9 |
 
-On a real node, the tester's input rose from 0.31 to 1.000. Its variant with default settings and 600,000 rows, which had 0.93, was not run again.
+On a real node, the tester's input rose from 0.31 to 1.000. **Its variant with shared topics still fails**, as listed below.
 
 **So every query of such a table costs about 60 µs per language,** or a scan if that is less.
 
@@ -35,6 +35,8 @@ Its detection took 2.4 s of CPU instead of 0.05, once, which is 1.7% of the impo
 
 ## What remains
 
+- **50 languages that share 300 topics, in 600,000 rows with default settings,** have 0.905 at k = 1, against 0.93 before, each from about 200 queries: `tests/known_issues/regions_miss_languages_with_shared_topics.py`.
+  The cause was not examined. K-means may divide such rows by topic as well as by language, or the first detection may find some regions. The script's control was not run.
 - **Several hundred languages** have too few of the 16,384 sampled rows each. The known issue's script now has 500 in 200,000 rows, with 0.68 at k = 1.
   At k = 4, it passed with 400 in 60,000 rows (0.989), and the earlier build with 1,000 in 200,000 (0.951).
 - **A table in which the first detection finds some regions** gets no fine one, although one of them may mix many small languages. That was not measured.
