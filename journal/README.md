@@ -47,6 +47,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1940](1940-warm-up-before-serving.md): A cold replica loads its vectors before it serves if its peers are busy. The CPU, not the disk, had delayed its reads.
 - [2280](2280-the-returned-node.md): In a return with disks, the returned node saturates, and not the survivors.
 - [2190](2190-recovery-at-production-size.md): The recovery of 3.1 M x 768-d rows, against its gates.
+- [2410](2410-the-first-restart-after-a-load.md): The first restart after a bulk load had a snapshot from before any query.
 
 ## The index
 
@@ -65,6 +66,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [2161](2161-saved-audits.md): Snapshots hold the audits' state, so a restarted replica does not learn it again.
 - [2220](2220-audits-in-the-background.md): The audits of large tables run in the background, since they were most of those queries' p99.
 - [2200](2200-regions.md): A query is translated to a table's other regions, such as its other languages.
+- [2370](2370-fine-regions.md): Open: a finer detection finds hundreds of regions, but not languages that share their topics.
+- [2371](2371-blind-spots-without-cells.md): Two blind spots of a table that has not yet been converted to cells.
 - [1620](1620-files-conversion-and-purge-of-cells.md): A purge encodes cells again from the live rows, because a centroid retains deleted ones.
 - [2160](2160-the-aged-mix-at-3-million-rows.md): Open: the deployment's queries on 3.1 M aged rows exceed their CPU budget, mostly in beams.
 
@@ -134,6 +137,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1720](1720-sparse-vectors-in-item-rows.md): Sparse vectors are part of the item's row, so compaction, moves and purges need no new code.
 - [1740](1740-statistics-across-shards.md): A router repeats a query until its IDF statistics are those of the states that it searched.
 - [1741](1741-prefetch-and-fusion.md): Any tree of prefetches is evaluated in one round, and ranked after the merge.
+- [2440](2440-hybrid-search-measured.md): Fusion finds every error code of the example, and a text field doubles the CPU time of a large tenant's warm restart.
 
 ## Backups
 
@@ -154,10 +158,14 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1802](1802-independent-tests-of-cells-and-hybrid-search.md): Independent tests found seven aborts at the memory limit, none of them by random faults.
 - [2340](2340-review-of-changed-tests.md): An independent review found several changed tests weaker than before, and restored their earlier forms.
 - [2350](2350-following-the-manual.md): What failed when the guides were followed word for word.
+- [2320](2320-sixth-audit.md): The sixth audit: each promise, what checks it, and what nothing checks.
+- [2390](2390-review-of-write-and-move-changes.md): An independent check of the last changes to writes and moves.
+- [2400](2400-known-bugs-and-new-inputs-on-0.4.0.md): The bugs known at 0.3.0, and new inputs, on a build of 0.4.0.
 - [011](011-benchmark-method.md): Benchmark vectors are functions of a seed, so answers are checked without storing the data.
 - [138](138-strict-validity.md): A run is valid only if its writes and queries all succeed in time.
 - [1430](1430-peak-and-overload.md): `peak` and `overload` judge each rate and outage by itself. [1760](1760-the-limits-of-peak.md) profiles what limits them, and [2110](2110-peak-with-full-scans.md) repeats that with full scans.
 - [2100](2100-where-the-time-goes-on-144-machines.md): The profile of the deployment on 144 machines, which motivated 1901, 1962, 2060, 2080 and 2130. [2101](2101-second-run-on-144-machines.md) measures their result.
+- [2102](2102-third-run-on-144-machines.md): Open: in the third run no query fails, but the two largest tenants miss the latency limit.
 
 ## Superseded
 
