@@ -19,7 +19,7 @@ that shard. Otherwise the router repeats it without the flag. So a new keyed cha
 ## Limits
 
 - If the value is still current, the retry does apply on the overridden shard. It then resets a tenant there that has changed its own activation since
-  the override. The router cannot tell that from an attempt that had not reached the shard, whose retry must apply. Journal 2390 reproduces it.
+  the override. The router cannot tell that from an attempt that had not reached the shard, whose retry must apply. Journal 2390 reproduces it, and journal 2460 fixes it.
 - If all shards were overridden, no result remains, and the retry is a new write.
 - Routers of 0.3.0 do not set the flag.
 

@@ -6,7 +6,7 @@ A reviewer who wrote none of it ran release builds of 33ebefbb (journals 2240 to
 
 The case that journal 2242 leaves open is real. After `force-rejoin`, the keyed retry of an activation for all tenants undid the later deactivations of the 4 of 12 tenants on the overridden shard,
 whose upserts then got 400. With the disk intact, none did. `resolve_lost_results` sees only that the default is current, and repeats the change without its flag. No item is lost.
-The expected failure is `tests/known_issues/keyed_activation_resets_tenant_after_override.py`.
+Journal 2460 fixes it.
 
 A possible fix, not built: the intact shards report whether their result was a duplicate. If so, and the overridden shard has the default already, the router leaves it out. The price is that an attempt
 which never reached that shard no longer resets its tenants.

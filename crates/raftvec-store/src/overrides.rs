@@ -54,6 +54,7 @@ impl View {
         {
             return Err(Error {
                 may_have_lost_result: true,
+                layout_epoch: self.last_override.epoch,
                 ..Error::failed_precondition(format!(
                     "force-rejoin may have lost this write's result on shard {}",
                     self.config.shard_index

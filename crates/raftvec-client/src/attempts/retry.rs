@@ -428,7 +428,7 @@ impl<'a> ShardCall<'a> {
             (self.is_expensive, self.hedge_permit) = (true, None);
             return Ok(());
         }
-        if error.layout_epoch > self.route.layout_epoch {
+        if error.layout_epoch > self.route.layout_epoch && !error.may_have_lost_result {
             let layouts = &self.route.collection.layouts;
             layouts.raise_epoch(error.layout_epoch);
             // This code makes the client route the request again, unless a part may have applied.

@@ -34,6 +34,12 @@ impl View {
         }
     }
 
+    pub(super) fn count_default_generations(&self) -> usize {
+        (self.generations.iter())
+            .filter(|generation| generation.metadata.is_active_by_default)
+            .count()
+    }
+
     pub(super) fn add_generation(&mut self, spec: &GenerationSpec) -> Result<()> {
         check_generation_spec(spec)?;
         let name = &spec.name;

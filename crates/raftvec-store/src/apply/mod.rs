@@ -343,7 +343,13 @@ impl State {
                 0
             }
             Operation::ChangeGeneration(change) => {
+                let default_count = self.view.count_default_generations();
                 self.view.change_generation(tenant, change)?;
+                if tenant.is_empty() && self.view.format_version >= raftvec_api::CLUSTER_VERSION_4 {
+                    response.override_epoch = self.view.last_override.layout_epoch;
+                    response.has_changed_default =
+                        self.view.count_default_generations() != default_count;
+                }
                 0
             }
         };

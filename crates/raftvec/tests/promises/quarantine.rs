@@ -470,34 +470,76 @@ async fn wiped_shard_regains_the_generations_and_accepts_a_move() {
     assert_eq!(list_items(&session).await.unwrap(), expected_items);
 }
 
+async fn activate_with_key(session: &Session, key: u8) -> Result<WriteResponse> {
+    let operation = write_request::Operation::ChangeGeneration(GenerationChange {
+        kind: Some(Activate("v2".into())),
+        ..GenerationChange::default()
+    });
+    let write_id = WriteId {
+        client_id: vec![key; 16].into(),
+        ..WriteId::default()
+    };
+    session.write(operation, Some(write_id)).await
+}
+
+#[tokio::test]
+async fn retry_of_an_activation_keeps_later_deactivations_on_an_overridden_shard() {
+    let mut fixture = start_fixture().await;
+    let session = fixture.open_new_session();
+    retry_until_ok(|| session.change_generation(Add(build_generation("v2")))).await;
+    // Only the first changes the default.
+    activate_with_key(&session, 1).await.unwrap();
+    activate_with_key(&session, 2).await.unwrap();
+    let node_index = find_node_index(&fixture, 1).await;
+    roll_back_shard(&mut fixture, (node_index, None)).await;
+
+    let session = fixture.open_new_session();
+    let tenants =
+        [0, 1, 2].map(|index| session.with_tenant(list_tenant_names(index).next().unwrap()));
+    for tenant in &tenants {
+        tenant
+            .upsert(build_items(0..1, 0, &["v1", "v2"]))
+            .await
+            .unwrap();
+        tenant
+            .change_generation(Deactivate("v2".into()))
+            .await
+            .unwrap();
+    }
+    activate_with_key(&session, 1).await.unwrap();
+    let error = activate_with_key(&session, 2).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::OutcomeUnknown, "{error}");
+    assert!(error.message.contains("precedes force-rejoin"), "{error}");
+    for tenant in &tenants {
+        tenant.upsert(build_items(1..2, 0, &["v1"])).await.unwrap();
+        tenant.delete(vec![1.into()]).await.unwrap();
+    }
+
+    // A new activation resets the tenants of all shards, although the default stays.
+    activate_with_key(&session, 3).await.unwrap();
+    for tenant in &tenants {
+        let result = tenant.upsert(build_items(1..2, 0, &["v1"])).await;
+        assert!(result.unwrap_err().message.contains("v2"));
+    }
+}
+
 #[tokio::test]
 async fn retry_of_a_superseded_change_does_not_apply_on_an_overridden_shard() {
     let mut fixture = start_fixture().await;
-    let activate_with_key = async |session: &Session, key: u8| {
-        let operation = write_request::Operation::ChangeGeneration(GenerationChange {
-            kind: Some(Activate("v2".into())),
-            ..GenerationChange::default()
-        });
-        let write_id = WriteId {
-            client_id: vec![key; 16].into(),
-            ..WriteId::default()
-        };
-        session.write(operation, Some(write_id)).await.unwrap();
-    };
     let session = fixture.open_new_session();
     retry_until_ok(|| session.change_generation(Add(build_generation("v2")))).await;
-    activate_with_key(&session, 1).await;
+    activate_with_key(&session, 1).await.unwrap();
     retry_until_ok(|| session.change_generation(Deactivate("v2".into()))).await;
     let node_index = find_node_index(&fixture, 1).await;
     roll_back_shard(&mut fixture, (node_index, None)).await;
 
     let session = fixture.open_new_session();
     let tenant = session.with_tenant(list_tenant_names(1).next().unwrap());
-    activate_with_key(&session, 1).await;
+    activate_with_key(&session, 1).await.unwrap();
     tenant.upsert(build_items(0..1, 0, &["v1"])).await.unwrap();
     tenant.delete(vec![0.into()]).await.unwrap();
 
-    activate_with_key(&session, 2).await;
+    activate_with_key(&session, 2).await.unwrap();
     let result = tenant.upsert(build_items(0..1, 0, &["v1"])).await;
     assert!(result.unwrap_err().message.contains("v2"));
 }

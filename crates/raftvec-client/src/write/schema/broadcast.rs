@@ -11,7 +11,9 @@ use raftvec_api::{Error, Result, WriteId, WriteResponse};
 use crate::read::all_tenants::has_missed_move;
 use crate::read::merge::merge_write_results;
 use crate::write::preconditions::check_change_for_all_tenants;
-use crate::write::schema::schema_agreement::{Setting, check_agreement, is_superseded};
+use crate::write::schema::schema_agreement::{
+    Setting, check_agreement, should_skip_overridden_shards,
+};
 use crate::write::{PartResults, Writer};
 
 fn may_have_lost_result((_, result): &(u32, Result<WriteResponse>)) -> bool {
@@ -44,9 +46,9 @@ impl Writer<'_> {
             if let Some(write_id) = write_id.as_mut().filter(|id| id.requires_intact_results)
                 && results.iter().any(may_have_lost_result)
             {
-                let is_superseded = self.resolve_lost_results(operation, &mut results).await;
+                let should_skip = self.resolve_lost_results(operation, &mut results).await;
                 earlier_results.extend(results);
-                if is_superseded != Some(false) {
+                if should_skip != Some(false) {
                     let mut response = merge_write_results(earlier_results)?;
                     let token = response.token.get_or_insert_default();
                     token.merge(&self.route.described_token.lock());
@@ -71,7 +73,7 @@ impl Writer<'_> {
     /// Decides for the shards that `force-rejoin` has overridden. Such a shard has regained the
     /// schema of the others but not their results, so a retry would undo a later change on it alone.
     ///
-    /// Returns whether a later change has superseded `operation` on all shards, and removes their
+    /// Returns whether `operation` succeeds without reaching those shards, and removes their
     /// refusals from `results`. If a failure leaves that unknown, they get its error instead.
     async fn resolve_lost_results(
         &self,
@@ -83,7 +85,9 @@ impl Writer<'_> {
         let verdict = match results.iter().find_map(|(_, result)| result.as_ref().err()) {
             Some(error) => Err(error.clone()),
             None if results.is_empty() => Ok(false),
-            None => is_superseded(self.route, operation).await,
+            None => {
+                should_skip_overridden_shards(self.route, operation, results, &lost_results).await
+            }
         };
         if let Err(error) = &verdict {
             results.extend(

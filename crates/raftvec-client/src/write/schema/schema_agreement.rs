@@ -178,10 +178,44 @@ fn has_other_value(part: &Description, operation: &Operation) -> bool {
     }
 }
 
-/// Returns whether no shard has the value that `operation`, which some have applied, gives a setting.
-pub(super) async fn is_superseded(route: &Route<'_>, operation: &Operation) -> Result<bool> {
-    let parts = describe_all_tenants(route, Describe::default()).await?;
-    Ok((parts.iter()).all(|part| part.lacks_schema || has_other_value(part, operation)))
+/// Returns whether the overridden shards of `lost_results` must not apply `operation`, for which
+/// the other shards have returned the successful `results`. Fails if either choice may be wrong.
+pub(super) async fn should_skip_overridden_shards(
+    route: &Route<'_>,
+    operation: &Operation,
+    results: &PartResults,
+    lost_results: &PartResults,
+) -> Result<bool> {
+    let mut parts = describe_all_tenants(route, Describe::default()).await?;
+    parts.retain(|part| !part.lacks_schema);
+    // A later change has superseded it.
+    if parts.iter().all(|part| has_other_value(part, operation)) {
+        return Ok(true);
+    }
+    // Only an activation also overwrites values that tenants may have set since the override.
+    let Some(Setting::Activation(name)) = Setting::from_operation(operation) else {
+        return Ok(false);
+    };
+    let responses = || results.iter().flat_map(|(_, result)| result);
+    let is_later_override = |(_, result): &(u32, Result<WriteResponse>)| {
+        (result.as_ref()).is_err_and(|error| {
+            responses().all(|response| response.override_epoch < error.layout_epoch)
+        })
+    };
+    if !lost_results.iter().any(is_later_override) {
+        return Ok(false);
+    }
+    // The recovery of the schema has repeated it, but only if it changed the default.
+    if lost_results.iter().all(is_later_override)
+        && responses().all(|response| response.has_changed_default)
+        && !parts.iter().any(|part| has_other_value(part, operation))
+    {
+        return Ok(true);
+    }
+    Err(Error::failed_precondition(format!(
+        "this change of generation {name:?} precedes force-rejoin, and a retry could undo tenants' \
+         later changes; to apply it to all tenants, use a new Idempotency-Key or write id"
+    )))
 }
 
 /// Fails with `OUTCOME_UNKNOWN` unless the shards agree on the setting that `operation` has changed
