@@ -115,3 +115,31 @@ def test_approximate_pages_repeat_no_id(binary, tmp_path):
                 )
                 found_count += sum(hit in hits for hit in exact_hits)
             assert found_count >= 0.95 * 20 * 50
+
+
+def test_offset_pages_of_one_replica_with_a_graph_repeat_no_id(binary, tmp_path):
+    """The low --graph-threshold stands for a table that is large enough to prefer its graph."""
+    rng = np.random.default_rng(1)
+    centers = rng.normal(size=(16, 128))
+
+    def generate_vectors(count):
+        return (rng.normal(size=(count, 16)) @ centers).round(2).tolist()
+
+    path, arguments = "/collections/first", ["--graph-threshold=8000"]
+    with (
+        run_cluster(binary, tmp_path, racks=["r1"], arguments=arguments) as cluster,
+        cluster.nodes[0].connect() as http,
+    ):
+        body = {"vectors": {"size": 128, "distance": "Euclid"}, "replication_factor": 1}
+        http.put(path, json=body).raise_for_status()
+        for first_id in range(0, 60_000, 2_000):
+            ids = list(range(first_id, first_id + 2_000))
+            batch = {"ids": ids, "vectors": generate_vectors(2_000)}
+            http.put(f"{path}/points?timeout=60", json={"batch": batch}).raise_for_status()
+        wait_until(lambda: http.get(path).json()["result"]["status"] == "green")
+        for vector in generate_vectors(400):
+            pages = [
+                query_points(http, path, shard_key=None, query=vector, limit=10, offset=offset)
+                for offset in range(0, 50, 10)
+            ]
+            assert len({hit["id"] for page in pages for hit in page}) == 50

@@ -69,6 +69,8 @@ pub(crate) struct RecordSearch<'a, R> {
     pub scan_cost: Option<usize>,
     /// If set, the table's audit decides whether the graph may answer, and raises the margin.
     pub is_audited: bool,
+    /// The factor of an earlier equal search. It replaces the audit's, unless the class has failed since.
+    pub recorded_margin_factor: Option<f32>,
     /// The audit's decision, once a beam has reached the calibrated margin.
     pub plan: Option<SearchPlan>,
     /// Whether the beam has stopped short of its calibrated margin.
@@ -108,6 +110,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             has_varied_linked_norms: state.has_varied_linked_norms,
             scan_cost: None,
             is_audited: false,
+            recorded_margin_factor: None,
             plan: None,
             is_truncated: false,
             cost: 0,
@@ -417,7 +420,8 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
                     }
                     if self.is_audited && self.plan.is_none() {
                         let class = self.classify_query(&mut search)?;
-                        let plan = self.table.audit.plan_search(class)?;
+                        let plan = (self.table.audit.plan_search(class)?)
+                            .with_margin_factor(self.recorded_margin_factor);
                         if self.plan.insert(plan).margin_factor > 1.0 {
                             continue;
                         }

@@ -35,6 +35,7 @@ mod planner;
 mod products;
 mod quantizer;
 mod query;
+mod recent_searches;
 mod record;
 mod record_batch;
 mod regions;

@@ -11,6 +11,7 @@ use crate::filter::RowFilter;
 use crate::graph_economy::QueryClass;
 use crate::graph_search::RecordSearch;
 use crate::metric::{ExactSearch, Metric, Neighbor};
+use crate::recent_searches::{GraphParameters, SearchKey, SearchRecord};
 use crate::row_source::{RowSource, SearchError};
 use crate::table::Table;
 use crate::table_filter::TableFilter;
@@ -88,6 +89,25 @@ pub(crate) fn run_deferred_audit(table: &Arc<Table>, rows: &impl RowSource) -> b
     true
 }
 
+/// The results of a search of a table that may have a graph.
+struct Answer {
+    neighbors: Vec<Neighbor>,
+    /// The work done, apart from the audit of a trusted search, which only spare time may pay for.
+    cost: usize,
+    /// `None` if `neighbors` are those of a scan.
+    graph_parameters: Option<GraphParameters>,
+}
+
+impl Answer {
+    fn from_scan(neighbors: Vec<Neighbor>, cost: usize) -> Self {
+        Self {
+            neighbors,
+            cost,
+            graph_parameters: None,
+        }
+    }
+}
+
 struct TableSearch<'a, R> {
     request: &'a SearchRequest<'a, R>,
     table: &'a Table,
@@ -114,17 +134,21 @@ impl<R: RowSource> TableSearch<'_, R> {
         let assumed_cost = Some(model.estimate_cell_scan_cost(slot_count))
             .filter(|&cost| model.convert_to_duration(cost) >= context.long_scan_time);
         let beside_cells = (expected_cost.or(assumed_cost)).filter(|_| self.state.has_graph);
-        let (neighbors, cost, cell_cost) = match beside_cells {
-            Some(cell_cost) => {
-                let (neighbors, cost) = self.search_beside_cells(cells, class, cell_cost)?;
-                (neighbors, cost, cell_cost)
-            }
+        let search = |recorded| match beside_cells {
+            Some(cell_cost) => self.search_beside_cells(cells, class, cell_cost, recorded),
             None => {
                 self.count_search(false);
                 let (neighbors, cost) = self.search_cells_of_class(cells, class)?;
-                (neighbors, cost, cost)
+                Ok(Answer::from_scan(neighbors, cost))
             }
         };
+        let Answer {
+            neighbors, cost, ..
+        } = match self.state.has_graph {
+            true => self.search_repeatably(search)?,
+            false => search(None)?,
+        };
+        let cell_cost = beside_cells.unwrap_or(cost);
         let needs_maintenance = if self.state.has_graph {
             economy.add_saving(cell_cost as i64 - cost as i64);
             self.record_query(cost) || table.deferred_audits.get_length() > 0
@@ -143,15 +167,69 @@ impl<R: RowSource> TableSearch<'_, R> {
         })
     }
 
+    /// Runs `search` so that it finds the same rows as a recent equal search, and records how it was answered.
+    fn search_repeatably(
+        &self,
+        search: impl FnOnce(Option<GraphParameters>) -> Result<Answer, SearchError>,
+    ) -> Result<Answer, SearchError> {
+        let (request, recent_searches) = (self.request, &self.table.recent_searches);
+        let key = SearchKey::new(
+            request.query,
+            request.count,
+            self.filter.estimate_rows_per_match(),
+            self.table.state.get_counters().change_count,
+        );
+        let earlier = recent_searches.find_record(key);
+        let mut answer = search(match earlier {
+            Some(SearchRecord::Graph(parameters)) => Some(parameters),
+            _ => None,
+        })?;
+        if let Some(SearchRecord::Scan(rows)) = earlier {
+            self.merge_rows(&mut answer.neighbors, &rows)?;
+            answer.graph_parameters = None;
+        }
+        let record = match answer.graph_parameters {
+            Some(parameters) => SearchRecord::Graph(parameters),
+            None => SearchRecord::Scan(answer.neighbors.iter().map(|hit| hit.row).collect()),
+        };
+        recent_searches.insert_record(key, record);
+        Ok(answer)
+    }
+
+    /// Makes `neighbors` the nearest of themselves and of those of `rows` that are live and match the filter.
+    fn merge_rows(&self, neighbors: &mut Vec<Neighbor>, rows: &[u64]) -> Result<(), SearchError> {
+        let (metric, request) = (self.table.context.config.metric, self.request);
+        let mut found_rows = Vec::from_iter(neighbors.iter().map(|hit| hit.row));
+        found_rows.sort_unstable();
+        let mut candidates = Vec::from_iter(rows.iter().copied().filter(|&row| {
+            found_rows.binary_search(&row).is_err()
+                && request.rows.is_live(row)
+                && request.filter.is_none_or(|filter| filter.matches_row(row))
+        }));
+        if !candidates.is_empty() {
+            candidates.append(&mut found_rows);
+            *neighbors = rerank_rows(
+                metric,
+                request.query,
+                request.count.k,
+                candidates,
+                request.rows,
+            )?;
+        }
+        Ok(())
+    }
+
     /// Searches the graph while that is expected to cost less than a scan, and scans if it does not or an
-    /// audit is due. A scan of the cells costs `cell_cost`. Returns the results, and the work done
-    /// apart from the audit of a trusted search, which only spare time may pay for.
+    /// audit is due. A scan of the cells costs `cell_cost`. `recorded` is set if the graph answered an
+    /// equal search, whose results an audit must then not replace.
     fn search_beside_cells(
         &self,
         cells: &CellIndex,
         class: QueryClass,
         cell_cost: usize,
-    ) -> Result<(Vec<Neighbor>, usize), SearchError> {
+        recorded: Option<GraphParameters>,
+    ) -> Result<Answer, SearchError> {
+        let cell_cost = recorded.map_or(cell_cost, |recorded| recorded.cell_cost);
         let (table, context) = (self.table, &self.table.context);
         let preferred_cost = cell_cost * context.graph_sizes.get_graph_preference();
         let (model, counters) = (context.cost_model, table.state.get_counters());
@@ -168,6 +246,7 @@ impl<R: RowSource> TableSearch<'_, R> {
                     .saturating_sub(supplement_cost),
             );
             search.is_audited = true;
+            search.recorded_margin_factor = recorded.map(|recorded| recorded.margin_factor);
             let collector = unlinked.and_then(|slots| search.collect_from_graph(&slots));
             (collector, search.plan, record_cost)
         });
@@ -178,7 +257,8 @@ impl<R: RowSource> TableSearch<'_, R> {
             if let Some(plan) = plan {
                 table.audit.record_abandoned_search(plan);
             }
-            return scan_rows().map(|(neighbors, cost)| (neighbors, graph_cost + cost));
+            return scan_rows()
+                .map(|(neighbors, cost)| Answer::from_scan(neighbors, graph_cost + cost));
         };
         self.count_search(plan.is_trusted);
         let CellResults {
@@ -193,8 +273,16 @@ impl<R: RowSource> TableSearch<'_, R> {
         let is_behind = is_slow && table.deferred_audits.is_full();
         let is_late = is_behind || (context.are_queries_late)();
         let charge = plan.try_start_audit(&context.audit_budget, is_late, search_time, scan_time);
+        let answer_from_graph = |neighbors| Answer {
+            neighbors,
+            cost: graph_cost,
+            graph_parameters: Some(GraphParameters {
+                margin_factor: plan.margin_factor,
+                cell_cost,
+            }),
+        };
         if plan.is_trusted && charge.is_none() {
-            return Ok((found, graph_cost));
+            return Ok(answer_from_graph(found));
         }
         let may_defer = is_slow && !is_behind && context.audit_budget.is_process_busy();
         if let Some(matches) = (may_defer && plan.is_trusted)
@@ -212,12 +300,23 @@ impl<R: RowSource> TableSearch<'_, R> {
                 scans_records,
                 prepaid: charge.defer_audit(scan_time),
             });
-            return Ok((found, graph_cost));
+            return Ok(answer_from_graph(found));
         }
-        let (expected, scan_cost) = scan_rows()?;
+        let (mut expected, scan_cost) = scan_rows()?;
         self.record_audit(plan, &found, &expected);
         let cost = graph_cost + usize::from(!plan.is_trusted) * scan_cost;
-        Ok((expected, cost))
+        if plan.is_repeated {
+            return Ok(Answer {
+                cost,
+                ..answer_from_graph(found)
+            });
+        }
+        // A scan can miss a row too, which the graph would add to a repetition of this search.
+        self.merge_rows(
+            &mut expected,
+            &Vec::from_iter(found.iter().map(|hit| hit.row)),
+        )?;
+        Ok(Answer::from_scan(expected, cost))
     }
 
     /// Scans the records of the filter's candidates, or else the cells. Returns the results and their cost.

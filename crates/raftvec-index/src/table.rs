@@ -20,6 +20,7 @@ use crate::graph_economy::GraphEconomy;
 use crate::in_place::InPlaceView;
 use crate::pin::Pin;
 use crate::quantizer::Quantizer;
+use crate::recent_searches::RecentSearches;
 use crate::record::Record;
 use crate::regions::RegionDetection;
 use crate::reuse_log::ReuseLog;
@@ -87,6 +88,7 @@ pub(crate) struct Table {
     pub workload: Workload,
     pub audit: Audit,
     pub deferred_audits: AuditQueue,
+    pub recent_searches: RecentSearches,
     pub region_detection: ArcSwapOption<RegionDetection>,
     pub graph_economy: GraphEconomy,
 }
@@ -109,6 +111,7 @@ impl Table {
             workload: Workload::default(),
             audit: Audit::default(),
             deferred_audits: AuditQueue::default(),
+            recent_searches: RecentSearches::default(),
             region_detection: ArcSwapOption::empty(),
             graph_economy: GraphEconomy::default(),
         }
@@ -391,6 +394,7 @@ impl Table {
             + state.uncovered.get_memory_bytes()
             + self.workload.get_memory_bytes()
             + self.audit.get_memory_bytes()
+            + self.recent_searches.get_memory_bytes()
             + (self.region_detection.load().as_ref()).map_or(0, |found| found.get_memory_bytes())
     }
 }

@@ -1,7 +1,8 @@
 //! Compares a sample of a table's graph searches with scans, so that the graph answers only the classes of
 //! real queries for which it is verified to reach the promised recall (journal 1900).
 //!
-//! An audited query gets the scan's results, unless its audit is [deferred](deferred).
+//! An audited query gets the scan's results, unless its audit is [deferred](deferred) or it
+//! [repeats](crate::recent_searches) a search that the graph answered.
 
 mod budget;
 mod deferred;
@@ -29,6 +30,9 @@ const INITIAL_TRUNCATED_DEFICIT: f32 = 3.0;
 const MAX_ROUTINE_DEFICIT: f32 = 0.5;
 /// Above this deficit, the class scans.
 const MAX_TRUSTED_DEFICIT: f32 = 2.5;
+/// Up to this deficit, the graph still answers a search that it has answered before. A class near the previous
+/// limit crosses it often.
+const MAX_REPEATED_DEFICIT: f32 = 3.5;
 /// From here, the graph answers again after at least 100 audits. With fewer, chance would often readmit a class that fails.
 const MAX_DEFICIT: f32 = 6.5;
 /// A class that scans also searches the graph for each query, or above this deficit for one in the next number.
@@ -100,11 +104,25 @@ pub(crate) struct SearchPlan {
     pub margin_factor: f32,
     /// If false, the search only serves an audit.
     pub is_trusted: bool,
+    /// Whether the search has the margin of an earlier equal one, and must return the graph's results.
+    pub is_repeated: bool,
+    /// Whether `margin_factor` is not the class's, so that an audit says nothing about that.
+    has_outdated_margin: bool,
     deficit: f32,
     unaudited_count: u32,
 }
 
 impl SearchPlan {
+    /// Repeats a search that had `margin_factor`, if that is set and the class has not clearly failed since.
+    pub fn with_margin_factor(mut self, margin_factor: Option<f32>) -> Self {
+        if let Some(factor) = margin_factor.filter(|_| self.deficit <= MAX_REPEATED_DEFICIT) {
+            self.is_repeated = true;
+            self.has_outdated_margin = factor.to_bits() != self.margin_factor.to_bits();
+            self.margin_factor = factor;
+        }
+        self
+    }
+
     /// Returns a charge if a scan of about `scan_time` may audit the search, which took `search_time`. An
     /// untrusted search needs none.
     pub fn try_start_audit(
@@ -148,6 +166,8 @@ impl Audit {
             class,
             margin_factor: state.margin_exponent.clamp(0.0, 1.0).exp2(),
             is_trusted,
+            is_repeated: false,
+            has_outdated_margin: false,
             deficit: state.deficit,
             unaudited_count: state.unaudited_count,
         })
@@ -161,6 +181,9 @@ impl Audit {
             .or_insert_with_key(ClassState::new);
         state.unaudited_count = 0;
         state.deficit = (state.deficit + miss_share - PERMITTED_MISS_SHARE).clamp(0.0, MAX_DEFICIT);
+        if plan.has_outdated_margin {
+            return;
+        }
         state.margin_exponent = (state.margin_exponent
             + MARGIN_GAIN * (miss_share - TARGET_MISS_SHARE))
             .clamp(MIN_MARGIN_EXPONENT, MAX_MARGIN_EXPONENT);

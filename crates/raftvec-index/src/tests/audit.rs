@@ -255,3 +255,38 @@ fn queries_run_their_audits_without_maintenance_or_payload_indexes_and_in_an_idl
     fixture.assert_recall(&passages.sample_queries(50, 1), 1, None);
     assert_eq!(fixture.get_current_table().deferred_audits.get_length(), 0);
 }
+
+#[test]
+fn repeated_search_returns_the_same_rows_without_a_scan_and_obeys_its_own_filter() {
+    QUERY_INTERVAL.set(Duration::from_secs(1) / 2500);
+    let (mut passages, mut fixture) = Passages::build_with_graph(9);
+    let search_all = |fixture: &Fixture, queries: &[Vec<f32>], filter: Option<RowFilter>| {
+        Vec::from_iter(queries.iter().map(|query| {
+            Vec::from_iter(fixture.search(query, 10, filter).iter().map(|hit| hit.row))
+        }))
+    };
+    let queries = passages.sample_queries(600, 0);
+    let expected = search_all(&fixture, &queries, None);
+    let old_count = fixture.index.get_scan_count();
+    let actual = search_all(&fixture, &queries, None);
+    let changed_count = (actual.iter().zip(&expected))
+        .filter(|(a, b)| a != b)
+        .count();
+    let scan_count = fixture.index.get_scan_count() - old_count;
+    assert_eq!(changed_count, 0);
+    assert!(scan_count < 60, "scan_count={scan_count}");
+
+    // Filters without a payload index have equal keys.
+    let queries = &queries[..100];
+    let rejected = Vec::from_iter(
+        search_all(&fixture, queries, Some(&|_| true))
+            .iter()
+            .map(|rows| rows[0]),
+    );
+    let results = search_all(&fixture, queries, Some(&|row| !rejected.contains(&row)));
+    assert!(results.concat().iter().all(|row| !rejected.contains(row)));
+    let removed = std::collections::BTreeSet::from_iter(rejected);
+    fixture.remove_rows(removed.iter().copied());
+    let results = search_all(&fixture, queries, None);
+    assert!(results.concat().iter().all(|row| !removed.contains(row)));
+}
