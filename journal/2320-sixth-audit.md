@@ -102,3 +102,7 @@ As a control, the same seed ran for 110 s as the only cluster on those cores, an
 - Packet delay and reordering, and writes that a disk tears or reorders below the file system.
 - That an upgrade fails no request: the audit kills nodes during it, and its clients name stopped nodes.
 - A sparse or fused query is skipped if two of its sparse scores differ by less than a millionth, or if over ten writes of a split tenant overlap it.
+
+## A later build
+
+Seeds 101 to 108 ran again on a release build of f30fcff4, which has the changes of journals 2200 to 2410. They found no violation, and the checker detected all 30 planted ones.

@@ -119,6 +119,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [2261](2261-throttling-by-changed-rows.md): A moving tenant is throttled by its changed rows, and not by the bytes of its requests.
 - [2262](2262-memory-of-read-replicas.md): Downloads and read replicas leave memory for writes.
 - [1300](1300-quarantine.md): After `force-rejoin`, a tenant whose shards disagree is quarantined, and no row is copied. [1480](1480-recovery-after-override.md) adds keyed retries and schemas.
+- [2460](2460-keyed-activation-that-precedes-an-override.md): The keyed retry of an activation that precedes `force-rejoin` skips the overridden shard, or is refused.
 
 ## APIs and hybrid search
 
@@ -129,6 +130,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [018](018-network-security.md): A node refuses any address but loopback without TLS and an API key.
 - [067](067-api-keys.md): Keys are checked on the decoded request at the first node, and come from a file.
 - [1382](1382-query-pages.md): `search_after` pages without repeats on any replicas, which approximate `offset` pages cannot.
+- [2450](2450-repeatable-graph-searches.md): A table records its recent graph searches, so that `offset` pages can repeat them despite audits.
 - [1383](1383-model-names.md): A generation can record its model's name, since no server can infer it from a vector.
 - [2041](2041-replacing-items.md): A delete by filter and the following upsert are one log entry on each shard.
 - [2241](2241-replacements-in-steps.md): A large replacement applies in steps, since a limit on its matches could fail on one shard alone.
