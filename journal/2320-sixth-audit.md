@@ -106,3 +106,6 @@ As a control, the same seed ran for 110 s as the only cluster on those cores, an
 ## A later build
 
 Seeds 101 to 108 ran again on a release build of f30fcff4, which has the changes of journals 2200 to 2410. They found no violation, and the checker detected all 30 planted ones.
+
+They ran once more on 3c6d26f5, beside two builds. No write was lost and no answer was wrong, but seed 105 exceeded its 60 s wait after a partition. Clients were answered throughout that minute, and the status
+listed no outage. Moves, a restore and a replica's copy were in progress. The cause is not established.

@@ -160,12 +160,15 @@ async fn points_continue_after_failures_and_a_new_cluster_restores_each_time() -
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_point_during_moves_to_added_shards_has_each_item_once() -> Result<()> {
+    // A tenant may move only this often, so the next one continues until there are enough points.
+    const MAX_MOVE_COUNT: usize = 16;
+    const TENANTS: [&str; 4] = ["moved", "second", "third", "fourth"];
     let fixture = BucketFixture::start(1).await?;
     let session = fixture.open_session("passages")?;
-    session
-        .with_tenant("moved")
-        .upsert(create_items(0..3_000))
-        .await?;
+    for tenant in TENANTS {
+        let items = create_items(0..3_000);
+        session.with_tenant(tenant).upsert(items).await?;
+    }
     let (_, expected_items) = read_contents(&session).await?;
     fixture.start_backup(3_600).await?;
     fixture.wait_for_point().await?;
@@ -173,10 +176,14 @@ async fn every_point_during_moves_to_added_shards_has_each_item_once() -> Result
         .run_command("reshard add-shards passages --shard-count 3")
         .await?;
     let first_count = fixture.list_keys(".backup").await?.len();
-    for shards in ["1,2", "0", "2"].into_iter().cycle() {
+    let layouts = ["1,2", "0", "2"].into_iter().cycle().take(MAX_MOVE_COUNT);
+    for (tenant, shards) in TENANTS
+        .into_iter()
+        .flat_map(|tenant| layouts.clone().map(move |shards| (tenant, shards)))
+    {
         fixture
             .run_command(&format!(
-                "reshard move passages --tenant moved --shards {shards}"
+                "reshard move passages --tenant {tenant} --shards {shards}"
             ))
             .await?;
         if fixture.list_keys(".backup").await?.len() >= first_count + 4 {
