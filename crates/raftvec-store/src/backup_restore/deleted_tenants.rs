@@ -2,13 +2,33 @@
 
 use std::collections::BTreeSet;
 
+use raftvec_resharding::Access;
+
 use super::ShardMetadata;
+use crate::tenant::get_staging_name;
+
+/// Returns whether a move of the tenant `name` has switched one shard, while another still has its
+/// items in the hidden partition.
+fn has_switching_items(name: &str, shards: &[ShardMetadata]) -> bool {
+    let staging_name = get_staging_name(name);
+    let mut placements = shards.iter().flat_map(|shard| shard.placements.get(name));
+    placements.any(|placement| placement.blocks_all_tenants(Access::Read))
+        && (shards.iter())
+            .flat_map(|shard| shard.tenants.get(&staging_name))
+            .any(|staged| staged.item_count > 0)
+}
 
 /// Lists the tenants that have items on one of `shards`.
 pub fn list_stored_tenants(shards: &[ShardMetadata]) -> BTreeSet<&str> {
     let tenants = shards.iter().flat_map(|shard| shard.tenants.iter());
     let tenants = tenants.filter(|(_, tenant)| tenant.item_count > 0);
-    tenants.map(|(name, _)| name).collect()
+    let moved_names = shards.iter().flat_map(|shard| shard.placements.keys());
+    let switching_names =
+        (moved_names.map(|name| &**name)).filter(|name| has_switching_items(name, shards));
+    tenants
+        .map(|(name, _)| name)
+        .chain(switching_names)
+        .collect()
 }
 
 /// Returns whether the tenant `name` has been deleted or emptied between two states of one
@@ -38,5 +58,6 @@ pub fn has_tenant_been_emptied(
         })
     };
     get_deletion_version(later) > get_deletion_version(earlier)
-        || !later.iter().enumerate().any(may_have_earlier_items)
+        || !(later.iter().enumerate().any(may_have_earlier_items)
+            || has_switching_items(name, later))
 }

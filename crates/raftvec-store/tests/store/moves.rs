@@ -2,6 +2,7 @@
 
 use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
 use raftvec_resharding::{Action, COORDINATOR_LOSS_REASON, Coordinator};
+use raftvec_store::{ShardMetadata, has_tenant_been_emptied, list_stored_tenants};
 
 use crate::absence_markers::{assert_invalid_marker, write_marked};
 use crate::support::*;
@@ -141,6 +142,28 @@ fn move_survives_a_restore_after_every_step_and_hides_its_copies() {
         expected_items
     );
     assert_eq!(collection.shards[0].shard.get_item_count(), 0);
+}
+
+#[test]
+fn tenant_has_items_in_a_backup_at_every_step_of_its_move() {
+    let save_metadata = |collection: &Collection| {
+        collection.shards.each_ref().map(|shard| {
+            let repository = create_repository();
+            let snapshot = shard.try_save(&repository).unwrap();
+            ShardMetadata::load(&repository, snapshot.manifest()).unwrap()
+        })
+    };
+    let mut collection = Collection::new();
+    let mut backups = vec![save_metadata(&collection)];
+    let mut coordinator = collection.request_move(&[1]).unwrap();
+    while collection.run_action(&mut coordinator).unwrap() {
+        let newest = save_metadata(&collection);
+        assert_eq!(Vec::from_iter(list_stored_tenants(&newest)), [TENANT]);
+        for earlier in &backups {
+            assert!(!has_tenant_been_emptied(TENANT, earlier, &newest));
+        }
+        backups.push(newest);
+    }
 }
 
 #[test]
