@@ -76,9 +76,9 @@ pub use token::advance_positions;
 pub use unique_keys::{check_payload_keys, check_unique_keys};
 pub use validation::{check_model_name, require_field};
 pub use version::{
-    CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, ClusterVersion,
-    FULL_STOP_UPGRADE_STEP, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION, check_cluster_version,
-    check_min_cluster_version, create_old_program_error,
+    CLUSTER_VERSION_1, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, CLUSTER_VERSION_5,
+    ClusterVersion, FULL_STOP_UPGRADE_STEP, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION,
+    check_cluster_version, check_min_cluster_version, create_old_program_error,
 };
 pub use wire_format::take_delimited_field;
 pub use write_id::{ALLOCATED_ID_PREFIX, scope_to_tenant};

@@ -16,11 +16,13 @@ pub const CLUSTER_VERSION_2: u32 = 2;
 pub const CLUSTER_VERSION_3: u32 = 3;
 /// The formats of release 0.4.0.
 pub const CLUSTER_VERSION_4: u32 = 4;
+/// The formats of release 0.5.0.
+pub const CLUSTER_VERSION_5: u32 = 5;
 /// The least version at which this build serves clients. Data of earlier versions opens, and serves
 /// once the version has risen.
 pub const MIN_CLUSTER_VERSION: u32 = CLUSTER_VERSION_3;
 /// The greatest version that this build supports, and the version of a new cluster.
-pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_4;
+pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_5;
 
 /// The greatest cluster version that a node knows to be committed. Clones share the value.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: raftvec
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     A subset of Qdrant's REST API, and routes under /raftvec/ for what Qdrant lacks. A point is an
     item, a named vector is a generation, and a shard key is a tenant. Any node takes any request.
