@@ -7,7 +7,7 @@ use crate::TransportError;
 
 const MESSAGE_FORMAT_VERSION: u8 = 1;
 /// The greatest cluster version of this build. The encoding is the same in all versions.
-const MAX_MESSAGE_VERSION: u8 = 4;
+const MAX_MESSAGE_VERSION: u8 = 5;
 
 /// Encodes a peer message.
 ///
@@ -57,8 +57,8 @@ mod tests {
     fn message_round_trips_only_with_its_version() {
         let mut bytes = encode_message(&(7_u64, "text")).to_vec();
         assert_eq!(decode_message(&bytes), Ok((7_u64, "text")));
-        bytes[0] = 5;
+        bytes[0] = 6;
         let error = decode_message::<(u64, &str)>(&bytes).unwrap_err();
-        assert!(error.to_string().contains("format version 5"), "{error}");
+        assert!(error.to_string().contains("format version 6"), "{error}");
     }
 }
