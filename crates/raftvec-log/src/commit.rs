@@ -8,6 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::backend::{Backend, GroupWrite};
 use crate::group_state::GroupState;
+use crate::marker::Marker;
 use crate::record::{Confirmation, GroupRecord};
 use crate::{LogError, Result};
 
@@ -164,7 +165,10 @@ impl SharedLog {
             if matches!(record.confirmation, Confirmation::Token(_))
                 && record.confirmation == group.record.confirmation
             {
-                self.backend.write_marker(record.into());
+                self.backend.write_marker(Marker {
+                    is_suspended: record.batch_count < group.required_batch_count,
+                    ..record.into()
+                });
             }
         }
         drop(state);

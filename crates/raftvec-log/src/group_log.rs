@@ -172,6 +172,23 @@ impl GroupLog {
         })
     }
 
+    /// Makes a restart count as a reboot until all earlier changes are durable. It does not wait
+    /// for the disk.
+    pub fn suspend_marker(&self) -> Result<()> {
+        self.update_group(|group| {
+            group.required_batch_count = group.record.batch_count + 1;
+            let backend = &self.store.get_shared().backend;
+            match backend.read_marker(group.record.identity) {
+                Some(marker) => backend.write_marker(Marker {
+                    is_suspended: matches!(marker.confirmation, Confirmation::Token(_)),
+                    ..marker
+                }),
+                // The read may have failed for lack of a descriptor.
+                None => backend.remove_marker(group.record.identity),
+            }
+        })
+    }
+
     /// Lets the confirmed disk that this one has replaced, if any, return as unconfirmed instead of
     /// as a data loss. [`Self::revoke_replaced_disk`] must precede the next vote or acknowledgement.
     pub fn suspend_replaced_disk(&self) -> Result<()> {

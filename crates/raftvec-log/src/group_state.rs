@@ -20,6 +20,8 @@ pub(crate) struct GroupState {
     pub incarnation: Option<u64>,
     /// The marker of the confirmed disk that this one has replaced, until the next revocation.
     pub replaced_marker: Option<Marker>,
+    /// The markers of batches with a lower count are suspended.
+    pub required_batch_count: u64,
     /// Increases whenever entries are removed, which invalidates backend reads in progress.
     pub removal_count: u64,
     /// The newest entries.
@@ -43,6 +45,7 @@ impl GroupState {
             record,
             incarnation: None,
             replaced_marker: None,
+            required_batch_count: 0,
             removal_count: 0,
             tail: VecDeque::new(),
             byte_offsets: (0..=end - start)

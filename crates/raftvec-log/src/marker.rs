@@ -10,8 +10,9 @@ pub(crate) struct Marker {
     pub identity: GroupIdentity,
     pub confirmation: Confirmation,
     pub batch_count: u64,
-    /// Another disk has been opened since, and has neither voted nor acknowledged an entry. Releases
-    /// before 0.3.0 write zero padding here.
+    /// The marker confirms nothing: the disk lacks a change that a peer relies on, or another disk
+    /// has been opened since, and has neither voted nor acknowledged an entry. Releases before
+    /// 0.3.0 write zero padding here.
     pub is_suspended: bool,
 }
 

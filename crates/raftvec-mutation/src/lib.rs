@@ -38,6 +38,14 @@ pub enum Mutation {
     TrustOldPlacement,
     /// A machine that returns with its marker votes although another has replaced it.
     OmitIncarnationCheck,
+    /// A peer whose disk is stalled keeps its marker, although it has not stored a new incarnation.
+    KeepMarkerWithoutIncarnation,
+    /// A download takes the snapshot with the greatest index, whichever history it belongs to.
+    FetchSnapshotOfAnyHistory,
+    /// The override leaves the demotions of the entries that it gives up in effect.
+    KeepDemotionAfterOverride,
+    /// A group continues with its next term after `cluster recover`.
+    ReuseTermAfterRecover,
     /// The polls of a catch-up after the override need no reply.
     KeepOverrideInEffect,
     /// A restarted replica answers reads before it has caught up.

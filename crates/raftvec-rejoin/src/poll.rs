@@ -197,7 +197,12 @@ impl<L: Clone + Ord> Poll<'_, L> {
             |node_id: &NodeId| *node_id == demotion.node_id || damaged.contains(node_id);
         let may_hold_only_copy = membership.may_count_demoted_voter()
             && (membership.voter_sets.iter()).any(|voters| is_majority(voters, is_unknown));
-        (is_unrevoked && !demotion.is_ending && !may_hold_only_copy).then_some(demotion.node_id)
+        // Of three voters, it and this replica may have continued by an override without the third.
+        let may_have_lost_override = self.config.is_demotion_irrevocable
+            && !membership.may_count_demoted_voter()
+            && damaged.contains(&self.config.node_id);
+        (is_unrevoked && !demotion.is_ending && !may_hold_only_copy && !may_have_lost_override)
+            .then_some(demotion.node_id)
     }
 
     /// Returns whether knowing the demotion epoch could reduce the required replies.

@@ -22,6 +22,8 @@ pub struct RejoinConfig {
     pub is_being_created: bool,
     /// Whether a quorum of replies may be sufficient. It requires cluster version 2.
     pub may_skip_members: bool,
+    /// Whether the group has no arbiter, so that an override cannot revoke a demotion that it gives up.
+    pub is_demotion_irrevocable: bool,
     /// Whether an operator has stated that no disk of the group was restored or rolled back.
     pub are_disks_confirmed_not_restored: bool,
     /// Whether `known_voters` is only this node or omits it, and no verified placement has it as
@@ -266,6 +268,14 @@ impl<L: Clone + Ord> Rejoin<L> {
             .chain(self.config.contacting_leader.filter(|_| has_no_history))
             .filter(|&node_id| node_id != self.config.node_id)
             .collect()
+    }
+
+    /// Returns whether the last round has a reply from every node that may hold a log of the group.
+    pub fn have_all_targets_replied(&self, local: &ReplicaReport<L>) -> bool {
+        let targets = &self.get_poll_targets(local) - &self.former_holders;
+        targets
+            .iter()
+            .all(|id| self.previous_round.contains_key(id))
     }
 
     /// Returns whether `replies` has every required reply, so that the caller need not wait for

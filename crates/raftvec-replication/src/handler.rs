@@ -63,7 +63,7 @@ impl RaftHandler {
             Request::Poll => {
                 let group = get_group()?;
                 group.merge_header(source, header)?;
-                group.sync_incarnation(source).await;
+                group.sync_incarnation(source).await?;
                 Ok(encode_message(&group.answer_poll(source)?))
             }
             Request::DurablePoll => {
@@ -118,6 +118,7 @@ impl Group {
             },
             disk_health: self.services.get_disk_health(),
             header: self.create_header(source),
+            relayed: self.list_relayed(source),
         })
     }
 }

@@ -188,6 +188,10 @@ pub(crate) struct PollResponse {
     /// Releases before 0.3.0 neither send nor read it.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub header: Option<IncarnationHeader>,
+    /// The incarnations of other members, which the poller's disk may have lost. Release 0.4.0
+    /// neither sends nor reads them.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub relayed: Vec<(NodeId, u64)>,
 }
 
 impl HostOptions {
@@ -256,6 +260,7 @@ impl Group {
         let timeout = self.host.config.get_request_timeout();
         let response: PollResponse = self.call_peer(target, Request::Poll, timeout).await.ok()?;
         self.merge_header(target, response.header).ok()?;
+        self.merge_relayed(&response.relayed).ok()?;
         Some(response)
     }
 

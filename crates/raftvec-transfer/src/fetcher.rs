@@ -5,9 +5,10 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use raftvec_snapshot::{FileRef, Repository, Snapshot};
+use raftvec_snapshot::{FileRef, Manifest, Repository, Snapshot};
 use raftvec_transport::Transport;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
@@ -27,6 +28,9 @@ const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(250);
 /// Downloads per [`Fetcher::fetch_snapshot`] call, each of which starts with new offers.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
+/// Decides whether an offered snapshot may be downloaded.
+pub type SnapshotFilter = Arc<dyn Fn(&Manifest) -> BoxFuture<'static, bool> + Send + Sync>;
+
 /// Fetches snapshots and files from the [`crate::Donor`]s of other nodes.
 ///
 /// Its futures are cancel-safe: dropping one stops its requests and keeps the stored blocks.
@@ -43,6 +47,7 @@ pub struct Fetcher {
     pub(crate) block_memory: BlockMemory,
     pacer: Arc<Pacer>,
     file_source: Option<Arc<dyn FileSource>>,
+    snapshot_filter: Option<SnapshotFilter>,
 }
 
 impl Fetcher {
@@ -61,6 +66,7 @@ impl Fetcher {
             block_memory: BlockMemory::default(),
             pacer: Arc::new(Pacer::new(None)),
             file_source: None,
+            snapshot_filter: None,
         }
     }
 
@@ -100,6 +106,12 @@ impl Fetcher {
     /// Makes [`Self::fetch_snapshot`] ask `source` first, unless it resumes a download.
     pub fn with_file_source(mut self, source: Option<Arc<dyn FileSource>>) -> Self {
         self.file_source = source;
+        self
+    }
+
+    /// Makes [`Self::fetch_snapshot`] ignore the snapshots that `filter` refuses.
+    pub fn with_snapshot_filter(mut self, filter: SnapshotFilter) -> Self {
+        self.snapshot_filter = Some(filter);
         self
     }
 
@@ -156,7 +168,7 @@ impl Fetcher {
             failed_snapshots: BTreeSet::new(),
         };
         let mut clients = self.create_clients(repository, donors);
-        let offers = collect_offers(&mut clients, &criteria).await;
+        let offers = collect_offers(&mut clients, &criteria, self.snapshot_filter.as_ref()).await;
         let (Some(offer), Some(&donor_index)) =
             (criteria.choose_offer(&offers), offers.keys().next())
         else {
@@ -186,7 +198,8 @@ impl Fetcher {
         });
         for _ in 0..MAX_ATTEMPT_COUNT {
             let mut clients = self.create_clients(repository, donors);
-            let offers = collect_offers(&mut clients, &criteria).await;
+            let offers =
+                collect_offers(&mut clients, &criteria, self.snapshot_filter.as_ref()).await;
             let Some(offer) = criteria.choose_offer(&offers) else {
                 break;
             };
@@ -264,7 +277,11 @@ impl Fetcher {
 }
 
 /// Asks all donors for an offer, and makes each client renew the lease of its donor's offer.
-async fn collect_offers(clients: &mut [DonorClient], criteria: &OfferCriteria) -> Offers {
+async fn collect_offers(
+    clients: &mut [DonorClient],
+    criteria: &OfferCriteria,
+    filter: Option<&SnapshotFilter>,
+) -> Offers {
     let request = OfferRequest {
         resumed_snapshot: criteria.resumed_snapshot,
     };
@@ -272,6 +289,13 @@ async fn collect_offers(clients: &mut [DonorClient], criteria: &OfferCriteria) -
     for (donor_index, client) in clients.iter_mut().enumerate() {
         calls.push(async move {
             let offer = client.get_offer(request).await.ok()??;
+            // An earlier snapshot is never chosen, but shows which files its donor has.
+            if let Some(filter) = filter
+                && offer.manifest.last_applied_index >= criteria.minimum_index
+                && !filter(&offer.manifest).await
+            {
+                return None;
+            }
             client.leased_snapshot = Some(offer.snapshot_id);
             Some((donor_index, offer))
         });

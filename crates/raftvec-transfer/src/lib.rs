@@ -30,7 +30,7 @@ mod window;
 pub use donor::Donor;
 pub use error::TransferError;
 pub use executor::BlockingExecutor;
-pub use fetcher::Fetcher;
+pub use fetcher::{Fetcher, SnapshotFilter};
 pub use file_source::{FileSource, SourceLink};
 pub use pacer::Reservation;
 pub use progress::{Progress, ProgressReport};

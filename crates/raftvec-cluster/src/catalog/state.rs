@@ -138,12 +138,14 @@ impl CatalogState {
     }
 
     /// Returns the state from which the catalog continues after an operator override. It
-    /// supersedes every version that the override may lose, and reuses none of their ids.
+    /// supersedes every version that the override may lose, and reuses none of their ids. Each
+    /// epoch has its own range of ids, because the lost versions may include another override.
     pub fn skip_lost_versions(&self, override_epoch: u64) -> Self {
+        let first_number = override_epoch * OVERRIDE_GAP;
         Self {
-            version: override_epoch * OVERRIDE_GAP,
-            next_node_id: self.next_node_id + OVERRIDE_GAP,
-            next_group_id: self.next_group_id + OVERRIDE_GAP,
+            version: first_number,
+            next_node_id: first_number.max(self.next_node_id + OVERRIDE_GAP),
+            next_group_id: first_number.max(self.next_group_id + OVERRIDE_GAP),
             ..self.clone()
         }
     }
@@ -261,5 +263,19 @@ impl CollectionRecord {
             node_ids.extend(target.filter(|target| !node_ids.contains(target)));
         }
         collection
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overrides_of_the_same_state_assign_different_ids() {
+        let state = CatalogState::new(BTreeMap::new(), Vec::new());
+        let [lost, kept] =
+            [1_800_000_000, 1_800_000_001].map(|epoch| state.skip_lost_versions(epoch));
+        assert!(kept.next_group_id >= lost.next_group_id + OVERRIDE_GAP);
+        assert!(kept.next_node_id >= lost.next_node_id + OVERRIDE_GAP);
     }
 }

@@ -173,13 +173,12 @@ impl PeerClient {
             max_write_rate,
         } = response?;
         let group = &self.network.group;
-        match group.merge_header(self.target, header) {
-            Ok(check) if !check.is_sender_replaced && !check.is_receiver_replaced => {
-                if check.has_new_peer {
-                    group.sync_incarnation(self.target).await;
-                }
-            }
-            _ => return reject_locally("the leader or the follower was replaced"),
+        let check = group.merge_header(self.target, header);
+        if !check.is_ok_and(|check| !check.is_sender_replaced && !check.is_receiver_replaced) {
+            return reject_locally("the leader or the follower was replaced");
+        }
+        if group.sync_incarnation(self.target).await.is_err() {
+            return reject_locally("the follower's incarnation was not stored");
         }
         followers.set_disk_full(self.target, is_disk_full);
         if !followers.is_read_replica(self.target) {

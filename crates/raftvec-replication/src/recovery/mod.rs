@@ -15,6 +15,7 @@ mod seed;
 mod snapshot_request;
 
 pub(crate) use self::driver::RecoveryDriver;
+pub use self::history::MIN_CLOCK_EPOCH;
 pub(crate) use self::history::precedes_override;
 pub(crate) use self::local_state::LocalState;
 pub(crate) use self::machine::RecoveryMachine;

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftvec_log::GroupLog;
+use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_rejoin::{DiskState, IncarnationCheck, IncarnationHeader, Incarnations};
 
+use super::history::precedes_term_skip;
 use crate::NodeId;
 use crate::error::Failure;
 use crate::group::Group;
@@ -21,7 +23,7 @@ const MAX_TERM_START_COUNT: usize = 8;
 pub(crate) struct RejoinRecord {
     store: GroupLog,
     incarnations: Mutex<Incarnations>,
-    /// The last value of `incarnations` whose sync has been awaited.
+    /// A value of `incarnations` that the disk holds whenever its marker confirms it.
     synced_incarnations: Mutex<Incarnations>,
 }
 
@@ -68,10 +70,17 @@ impl RejoinRecord {
             return Ok(());
         }
         log_ids.push(log_id);
-        let recent_ids = &log_ids[log_ids.len().saturating_sub(MAX_TERM_START_COUNT)..];
+        if log_ids.len() > MAX_TERM_START_COUNT {
+            // A start after an operator's command shows a fork, however many elections follow it.
+            let terms = || log_ids.iter().map(|log_id| log_id.leader_id.term);
+            let ordinary_index = (std::iter::once(0).chain(terms()).zip(terms()))
+                .take(MAX_TERM_START_COUNT / 2)
+                .position(|(previous_term, term)| !precedes_term_skip(previous_term, term));
+            log_ids.remove(ordinary_index.unwrap_or(0));
+        }
         Ok(self
             .store
-            .put_value(TERM_STARTS_KEY, encode_value(&recent_ids))?)
+            .put_value(TERM_STARTS_KEY, encode_value(&log_ids))?)
     }
 
     pub fn get_incarnation(&self) -> u64 {
@@ -96,17 +105,26 @@ impl Group {
         self.rejoin_record.get().expect("the log has been opened")
     }
 
-    /// Makes the known incarnation of `peer` durable, whichever message has brought it. The wait is
-    /// bounded and not repeated, because a full or stalled disk must not keep the peer from rejoining.
-    pub async fn sync_incarnation(&self, peer: NodeId) {
-        let (Some(log), Some(record)) = (self.log.load_full(), self.rejoin_record.get()) else {
-            return;
+    /// Ensures that this replica cannot restart as confirmed without the known incarnation of `peer`,
+    /// whichever message has brought it. A full or stalled disk must not keep the peer from
+    /// rejoining, so after a timeout the marker is suspended until the sync ends.
+    pub async fn sync_incarnation(&self, peer: NodeId) -> Result<(), Failure> {
+        let record = self.rejoin_record.get();
+        let record = record.ok_or_else(Failure::from_stopped_instance)?;
+        let incarnations = {
+            let known = record.incarnations.lock();
+            if known.get_peer(peer) <= record.synced_incarnations.lock().get_peer(peer) {
+                return Ok(());
+            }
+            known.clone()
         };
-        let incarnations = record.incarnations.lock().clone();
-        if incarnations.get_peer(peer) > record.synced_incarnations.lock().get_peer(peer) {
-            _ = tokio::time::timeout(self.host.config.election_timeout, log.sync()).await;
-            *record.synced_incarnations.lock() = incarnations;
+        match tokio::time::timeout(self.host.config.election_timeout, record.store.sync()).await {
+            Ok(result) => result?,
+            Err(_) if is_enabled(Mutation::KeepMarkerWithoutIncarnation) => {}
+            Err(_) => record.store.suspend_marker()?,
         }
+        *record.synced_incarnations.lock() = incarnations;
+        Ok(())
     }
 
     pub fn create_header(&self, peer: NodeId) -> Option<IncarnationHeader> {
@@ -135,7 +153,7 @@ impl Group {
         self.update_incarnations(|known| known.merge_relayed(self.host.node_id, relayed))
     }
 
-    /// Lists the incarnations that accompany this leader's entries to `peer`.
+    /// Lists the incarnations that accompany this replica's entries and poll replies to `peer`.
     pub fn list_relayed(&self, peer: NodeId) -> Vec<(NodeId, u64)> {
         let (Some(log), Some(record)) = (&*self.log.load(), self.rejoin_record.get()) else {
             return Vec::new();

@@ -13,7 +13,7 @@ use raftvec_mutation::Mutation;
 use raftvec_rejoin::{Rejoin, RejoinConfig, ReplicaReport, Step, WaitReason};
 
 use super::LocalState;
-use super::history::get_override_term;
+use super::history::{get_override_term, get_statement_term};
 use crate::ReplicaPhase;
 use crate::error::Failure;
 use crate::group::{Group, Placement, wait_for_value};
@@ -61,6 +61,7 @@ pub(crate) async fn wait_for_rejoin_start(
                         local_state.copy_peer_state(donor, position).await?
                     }
                     Some(WaitReason::ObsoleteVoters(voters)) => {
+                        revoke_unknown_demotions(group, log, &rejoin).await;
                         local_state.replace_obsolete_voters(voters).await?
                     }
                     _ => {}
@@ -72,7 +73,10 @@ pub(crate) async fn wait_for_rejoin_start(
                 should_initialize,
             } => {
                 if rejoin.lock().is_forced() {
+                    revoke_unknown_demotions(group, log, &rejoin).await;
                     term = get_override_term(term, group.get_unix_time());
+                } else if config.are_disks_confirmed_not_restored {
+                    term = get_statement_term(term, group.get_unix_time());
                 }
                 let floor = rejoin.lock().get_floor();
                 if floor > group.create_report(log).last_log_id {
@@ -88,6 +92,35 @@ pub(crate) async fn wait_for_rejoin_start(
                 return Ok(rejoin);
             }
         }
+    }
+}
+
+/// An unreachable replica may hold a demotion that the override gives up. A later poll would rely
+/// on it, and skip a voter that has the only intact copy of the override's history.
+async fn revoke_unknown_demotions(group: &Group, log: &RaftLog, rejoin: &SharedRejoin) {
+    let local = group.create_report(log);
+    let Some(arbiter) = group.get_arbiter().filter(|_| group.supports_roles()) else {
+        return;
+    };
+    if rejoin.lock().have_all_targets_replied(&local)
+        || raftvec_mutation::is_enabled(Mutation::KeepDemotionAfterOverride)
+    {
+        return;
+    }
+    let mut first_epoch = None;
+    loop {
+        if let Some(epoch) = arbiter.read_epoch(group.group_id).await {
+            if epoch == *first_epoch.get_or_insert(epoch) {
+                arbiter.revoke_epoch(group.group_id, epoch).await;
+            }
+            if arbiter.read_epoch(group.group_id).await > first_epoch {
+                return;
+            }
+        }
+        group.set_overridable_wait(Some(
+            "waiting for the catalog to record the override".to_owned(),
+        ));
+        tokio::time::sleep(CATALOG_RETRY_DELAY).await;
     }
 }
 
@@ -110,6 +143,8 @@ fn create_config(group: &Group) -> RejoinConfig {
         may_initialize: may_initialize || group.seed.lock().is_some(),
         is_being_created: group.is_being_created.load(Ordering::Relaxed),
         may_skip_members: group.supports_roles(),
+        is_demotion_irrevocable: group.get_arbiter().is_none()
+            && !raftvec_mutation::is_enabled(Mutation::KeepDemotionAfterOverride),
         are_disks_confirmed_not_restored: group
             .are_disks_confirmed_not_restored
             .load(Ordering::Relaxed),

@@ -13,6 +13,7 @@ use super::machine::Outcome;
 use crate::error::Failure;
 use crate::protocol::PollResponse;
 use crate::raft::SnapshotMeta;
+use crate::snapshot::RequiredHistory;
 use crate::{NodeId, ReplicaPhase};
 
 const REPAIR_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -101,9 +102,10 @@ impl LocalState {
             ));
         }
         let donors = self.group.list_reachable_peers().await;
+        let history = RequiredHistory::LocalLog(self.log.clone());
         let fetch = self
             .group
-            .fetch_snapshot(repository, donors, purged_index, false, false);
+            .fetch_snapshot(repository, donors, history, false, false);
         let Some(download) = fetch.await else {
             return Ok(None);
         };

@@ -14,7 +14,8 @@ use super::LocalState;
 use crate::error::Failure;
 use crate::instance::Instance;
 use crate::protocol::RaftRequest;
-use crate::raft::{Applier, LogId, LogPosition, RaftLog};
+use crate::raft::{LogId, LogPosition, RaftLog};
+use crate::snapshot::RequiredHistory;
 use crate::{NodeId, ReplicaPhase};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -48,13 +49,11 @@ impl LocalState {
         let fetch = group.fetch_snapshot(
             &applier.repository,
             [donor].into(),
-            log_id.index,
+            RequiredHistory::LogId(Some(log_id)),
             false,
             false,
         );
-        if let Some(download) = fetch.await
-            && Applier::decode_position(&download)?.last_log_id >= Some(log_id)
-        {
+        if let Some(download) = fetch.await {
             let end_index = download.manifest().last_applied_index + 1;
             applier.remove_snapshots(end_index..u64::MAX).await?;
             // A snapshot without a vote counts as a lost log.

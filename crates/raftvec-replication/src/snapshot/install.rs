@@ -3,20 +3,24 @@
 //! The leader only offers a position. The follower pulls any peer's snapshot that reaches it, in a
 //! task that outlives the leader's requests and the leader's term.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::raft::SnapshotResponse;
+use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_snapshot::Snapshot;
 use raftvec_transport::deserialize_or_default;
 use serde::{Deserialize, Serialize};
 
+use super::RequiredHistory;
 use crate::ReplicaPhase;
 use crate::group::wait_for_value;
 use crate::handler::Rejection;
 use crate::instance::Instance;
 use crate::protocol::LONG_POLL_DURATION;
 use crate::raft::{Applier, LogId, RaftSnapshot, SnapshotMeta, TypeConfig, Vote};
+use crate::recovery::precedes_override;
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -49,7 +53,14 @@ impl Instance {
         if let Some(higher_vote) = self.log.get_vote().filter(|vote| *vote > offer.vote) {
             return Ok(Some(SnapshotResponse::new(higher_vote)));
         }
-        self.check_history(offer.vote.leader_id.term, offer.term_starts.iter().copied())?;
+        // A later start says nothing about the local entries.
+        let committed_index = self.log.get_committed().index();
+        let term_starts = offer.term_starts.iter().copied();
+        let log_ids = term_starts.filter(|log_id| Some(log_id.index) <= committed_index);
+        self.check_history(
+            offer.vote.leader_id.term,
+            log_ids.chain(offer.meta.last_log_id),
+        )?;
         let gate = &self.group.gate;
         if gate.get_applied_index() < offer.get_index() {
             self.snapshot_offer.send_replace(Some(offer.clone()));
@@ -138,16 +149,18 @@ impl Instance {
         offer: &SnapshotOffer,
         is_load_deferred: bool,
     ) -> Result<Snapshot, Rejection> {
-        let donors = offer
-            .meta
-            .last_membership
-            .voter_ids()
-            .chain([offer.vote.leader_id.voted_for])
-            .chain(self.group.list_peers());
+        let mut donors = BTreeSet::from([offer.vote.leader_id.voted_for]);
+        // After an override, only the leader is known to continue an earlier position as the group does.
+        if !precedes_override(get_snapshot_term(&offer.meta), offer.vote.leader_id.term)
+            || is_enabled(Mutation::FetchSnapshotOfAnyHistory)
+        {
+            donors.extend(offer.meta.last_membership.voter_ids());
+            donors.extend(self.group.list_peers());
+        }
         let fetch = self.group.fetch_snapshot(
             &self.applier.repository,
-            donors.collect(),
-            offer.get_index(),
+            donors,
+            RequiredHistory::LogId(offer.meta.last_log_id),
             is_load_deferred,
             offer.is_optional,
         );
@@ -164,17 +177,15 @@ impl Instance {
             self.applier.cancel_deferred_load();
         }
         let meta = Applier::decode_position(&download)?;
-        let offer_vote = self
-            .snapshot_offer
-            .borrow()
-            .as_ref()
-            .map(|offer| offer.vote);
+        let offer = self.snapshot_offer.borrow().clone();
         // Raft panics on a snapshot from a term after that of the installing leader.
-        let snapshot_term = meta.last_log_id.map_or(0, |log_id| log_id.leader_id.term);
-        let vote = offer_vote.filter(|vote| vote.leader_id.term >= snapshot_term);
-        let vote =
-            vote.ok_or_else(|| format!("snapshot term {snapshot_term} exceeds the leader's term"))?;
-        self.check_history(vote.leader_id.term, meta.last_log_id)?;
+        let (snapshot_id, snapshot_term) = (meta.last_log_id, get_snapshot_term(&meta));
+        let SnapshotOffer {
+            vote, term_starts, ..
+        } = offer
+            .filter(|offer| offer.vote.leader_id.term >= snapshot_term)
+            .ok_or_else(|| format!("snapshot term {snapshot_term} exceeds the leader's term"))?;
+        self.check_history(vote.leader_id.term, snapshot_id)?;
         self.raft
             .install_full_snapshot(
                 vote,
@@ -187,6 +198,17 @@ impl Instance {
         if self.applier.is_loading() {
             return Err("Raft ignored the downloaded snapshot".into());
         }
+        // As a leader, this replica must show the same history.
+        for log_id in term_starts
+            .into_iter()
+            .filter(|&id| Some(id) <= snapshot_id)
+        {
+            self.group.get_rejoin_record().add_term_start(log_id)?;
+        }
         Ok(())
     }
+}
+
+fn get_snapshot_term(meta: &SnapshotMeta) -> u64 {
+    meta.last_log_id.map_or(0, |log_id| log_id.leader_id.term)
 }

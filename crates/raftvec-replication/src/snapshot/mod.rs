@@ -10,6 +10,7 @@ mod save;
 mod scrub;
 mod trim;
 
+pub(crate) use self::fetch::RequiredHistory;
 pub(crate) use self::history::SaveHistory;
 pub(crate) use self::install::SnapshotOffer;
 pub use self::reservation::SnapshotReservation;

@@ -6,6 +6,7 @@ mod command_list;
 mod demotion;
 mod failover;
 mod forced_rejoin;
+mod histories;
 mod lost_commits;
 mod membership;
 mod mutations;

@@ -8,7 +8,7 @@ use raftvec_replication::{ReadConsistency, ReplicationConfig};
 
 use crate::cluster::Cluster;
 
-async fn assert_detected(mutation: Mutation, check: impl AsyncFn() -> bool) {
+pub async fn assert_detected(mutation: Mutation, check: impl AsyncFn() -> bool) {
     assert!(check().await, "the check fails without {mutation:?}");
     let _guard = enable_on_thread(mutation);
     assert!(!check().await, "the check passes with {mutation:?}");

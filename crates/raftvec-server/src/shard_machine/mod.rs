@@ -275,9 +275,8 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
     }
 
     fn is_override_pending(&self, epoch: u64) -> bool {
-        /// Releases before 0.3.0 count epochs from 1, and their shards have served since those overrides.
-        const MIN_CLOCK_EPOCH: u64 = 1 << 16;
-        epoch >= MIN_CLOCK_EPOCH && epoch > self.shard.get_override_epoch()
+        // The shards of releases before 0.3.0 have served since their overrides.
+        epoch >= raftvec_replication::MIN_CLOCK_EPOCH && epoch > self.shard.get_override_epoch()
     }
 
     fn describe_contents(&self) -> ReplicaStatus {

@@ -99,7 +99,11 @@ impl Applier {
     }
 
     pub fn decode_position(snapshot: &Snapshot) -> Result<SnapshotMeta> {
-        Ok(decode_value(&snapshot.manifest().raft_state)?)
+        Self::decode_manifest_position(snapshot.manifest())
+    }
+
+    pub fn decode_manifest_position(manifest: &Manifest) -> Result<SnapshotMeta> {
+        Ok(decode_value(&manifest.raft_state)?)
     }
 
     pub fn get_snapshot_index(&self) -> u64 {
