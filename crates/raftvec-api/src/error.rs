@@ -51,6 +51,25 @@ impl Error {
         !matches!(self.code(), ErrorCode::OutcomeUnknown | ErrorCode::Internal)
     }
 
+    /// Returns whether a shard answers each retry of a write with this error.
+    pub fn is_final_refusal(&self) -> bool {
+        use ErrorCode::{FailedPrecondition, GenerationIncomplete, InvalidArgument, NotFound};
+        matches!(
+            self.code(),
+            FailedPrecondition | GenerationIncomplete | InvalidArgument | NotFound
+        )
+    }
+
+    /// Returns the part of a final refusal that [`crate::RecordRefusal`] can carry.
+    pub fn to_recordable(&self) -> Option<Self> {
+        const MAX_MESSAGE_BYTES: usize = 1_024;
+        let message = &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)];
+        self.is_final_refusal().then(|| Self {
+            missing_count: self.missing_count,
+            ..Self::new(self.code(), message)
+        })
+    }
+
     /// Prefixes the message with the field or item that it is about.
     #[must_use]
     pub fn add_context(mut self, context: impl fmt::Display) -> Self {

@@ -61,6 +61,7 @@ impl<'a> Action<'a> {
                 | Operation::DeleteByFilter(_)
                 | Operation::Backfill(_)
                 | Operation::RecordRefusal(_)
+                | Operation::FenceSequences(_)
                 | Operation::CreateTenant(_)
                 | Operation::MergeDeletedTenant(_)
                 | Operation::DeleteTenant(_),

@@ -92,6 +92,7 @@ impl Batch {
                     items,
                     condition: None,
                     mode: mode.into(),
+                    ticket: None,
                 }),
             ),
             WriteMode::Backfill => {

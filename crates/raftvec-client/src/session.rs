@@ -345,7 +345,7 @@ impl Session {
 
     /// Creates the tenant unless it exists. Only a collection with explicit tenants needs that.
     pub async fn create_tenant(&self) -> Result<WriteResponse> {
-        self.write(WriteOperation::CreateTenant(CreateTenant {}), None)
+        self.write(WriteOperation::CreateTenant(CreateTenant::default()), None)
             .await
     }
 

@@ -13,6 +13,15 @@ const TENANT_RECORDS_PER_FREE_ENTRY: usize = 9;
 
 pub(crate) type ClientId = [u8; CLIENT_ID_BYTES];
 
+fn parse_client_id(bytes: &[u8]) -> Result<ClientId> {
+    ClientId::try_from(bytes).map_err(|_| {
+        let length = bytes.len();
+        Error::invalid_argument(format!(
+            "client_id has {length} bytes; expected {CLIENT_ID_BYTES}"
+        ))
+    })
+}
+
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct ClientRecord {
     pub last_write_index: u64,
@@ -107,12 +116,7 @@ impl DeduplicationTable {
         log_index: u64,
         max_result_count: usize,
     ) -> Result<Admission> {
-        let client_id = ClientId::try_from(&*record_ids[0]).map_err(|_| {
-            let length = write_id.client_id.len();
-            Error::invalid_argument(format!(
-                "client_id has {length} bytes; expected {CLIENT_ID_BYTES}"
-            ))
-        })?;
+        let client_id = parse_client_id(&record_ids[0])?;
         let clients = record_ids.iter().filter_map(|id| self.find_client(id));
         if let Some(result) =
             (clients.clone()).find_map(|client| client.find_result(write_id.sequence))
@@ -173,6 +177,45 @@ impl DeduplicationTable {
         log_index: u64,
         result: Bytes,
     ) {
+        self.result_count += 1;
+        let client = self.advance_client(tenant, client_id, write_id, log_index);
+        let result_index = client.count_results_below(write_id.sequence);
+        client
+            .results
+            .insert(result_index, (write_id.sequence, result));
+    }
+
+    /// Records the `lowest_outstanding_sequence` of a write that gets no result of its own.
+    pub fn fence_sequences(
+        &mut self,
+        tenant: &str,
+        record_id: &[u8],
+        write_id: &WriteId,
+        log_index: u64,
+        max_client_count: usize,
+    ) -> Result<()> {
+        let client = self.find_client(record_id);
+        let lowest_sequence = client.map_or(0, |client| client.lowest_outstanding_sequence);
+        if write_id.lowest_outstanding_sequence <= lowest_sequence {
+            return Ok(());
+        }
+        if client.is_none() && self.get_client_count() >= max_client_count {
+            return Err(Error::overloaded(format!(
+                "the deduplication table has reached its limit of {max_client_count} clients"
+            )));
+        }
+        self.advance_client(tenant, parse_client_id(record_id)?, write_id, log_index);
+        Ok(())
+    }
+
+    /// Raises the client's `lowest_outstanding_sequence`, and releases the results below it.
+    fn advance_client(
+        &mut self,
+        tenant: &str,
+        client_id: ClientId,
+        write_id: &WriteId,
+        log_index: u64,
+    ) -> &mut ClientRecord {
         let client = self.records.clients.entry(client_id).or_insert_with(|| {
             let tenant_hash = xxh3_64(tenant.as_bytes());
             *self.tenant_record_counts.entry(tenant_hash).or_default() += 1;
@@ -188,11 +231,8 @@ impl DeduplicationTable {
             .max(write_id.lowest_outstanding_sequence);
         let released_count = client.count_results_below(client.lowest_outstanding_sequence);
         client.results.drain(..released_count);
-        self.result_count = self.result_count - released_count + 1;
-        let result_index = client.count_results_below(write_id.sequence);
+        self.result_count -= released_count;
         client
-            .results
-            .insert(result_index, (write_id.sequence, result));
     }
 
     pub fn find_result(&self, client_id: &[u8], sequence: u64) -> Option<&Bytes> {

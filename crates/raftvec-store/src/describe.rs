@@ -27,6 +27,7 @@ impl View {
             generations: self.describe_generations(&named_tenant),
             payload_indexes: self.list_payload_indexes(),
             has_explicit_tenants: self.has_explicit_tenants,
+            tenant_incarnation: named_tenant.extension.incarnation,
             has_dropped_generations: !self.dropped_generations.is_empty(),
             default_activations: (self.generations.iter())
                 .map(|known| {

@@ -56,6 +56,7 @@ impl Scope {
             | Operation::MoveTenant(_)
             | Operation::MoveStep(_) => Self::Layout,
             Operation::CreateTenant(_) => Self::Creation,
+            Operation::RecordRefusal(record) if record.covers_all_tenants => Self::Generations,
             _ if operation.changes_schema() => Self::Generations,
             _ => Self::Items,
         }
@@ -150,10 +151,13 @@ impl View {
             None if !is_declared && !target.tenant.is_empty() => "does not exist in",
             _ => return Ok(()),
         };
-        Err(Error::not_found(format!(
-            "tenant {:?} {problem} collection {:?}",
-            target.tenant, self.config.spec.name
-        )))
+        Err(Error {
+            tenant_incarnation: self.get_tenant(&target.tenant).extension.incarnation,
+            ..Error::not_found(format!(
+                "tenant {:?} {problem} collection {:?}",
+                target.tenant, self.config.spec.name
+            ))
+        })
     }
 
     /// Returns a token with this shard's position, and the dependencies of the tenants in `scope`.

@@ -61,6 +61,8 @@ pub(crate) struct Tenant {
 pub(crate) struct TenantExtension {
     /// Set while the collection has explicit tenants, or by a deletion with `prevents_revival`.
     pub is_deleted: bool,
+    /// See [`raftvec_api::Description::tenant_incarnation`]. It is 0 before cluster version 5.
+    pub incarnation: u32,
     pub bulk_write: Option<BulkWrite>,
 }
 

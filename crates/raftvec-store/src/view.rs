@@ -13,7 +13,7 @@ use raftvec_api::{
 use raftvec_resources::Deadline;
 
 use crate::ShardConfig;
-use crate::apply::{AbsenceMarkers, EarlierViews};
+use crate::apply::{AbsenceMarkers, AppliedReplacements, EarlierViews};
 use crate::filter::{ItemFilter, PayloadIndexes};
 use crate::generation::has_cells;
 use crate::generation::{Generation, GenerationMetadata};
@@ -50,6 +50,7 @@ pub(crate) struct View {
     pub earlier_views: EarlierViews,
     pub purge: PurgeState,
     pub absence_markers: AbsenceMarkers,
+    pub applied_replacements: AppliedReplacements,
     /// Whether a request for an unknown or deleted tenant is refused.
     pub has_explicit_tenants: bool,
     pub placements: Placements,
@@ -73,6 +74,7 @@ impl View {
             earlier_views: EarlierViews::new(),
             purge: PurgeState::default(),
             absence_markers: AbsenceMarkers::new(),
+            applied_replacements: AppliedReplacements::new(),
             has_explicit_tenants: false,
             placements: Placements::new(),
             quarantines: Arc::default(),

@@ -2,7 +2,8 @@
 //!
 //! A [`WritePlan`] lists the matching rows at one position. Rows never change, so at any later one
 //! the matches are those rows that are still live, and the matches among the rows appended since.
-//! `apply` therefore tests only the latter, and defers the write if they are too many.
+//! `apply` therefore tests only the latter, and defers the write if they are too many. That holds only
+//! while the filter keeps its meaning, which the plan's [`PlanBasis`] records.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -11,8 +12,8 @@ use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, Filter, ItemId, PayloadEditor, Predicate, Result, UpdateVectors, WritePlan,
-    require_field,
+    CLUSTER_VERSION_5, Error, Filter, ItemId, PayloadEditor, PayloadFieldType, PlanBasis,
+    Predicate, Result, UpdateVectors, WritePlan, require_field,
 };
 use raftvec_resources::Deadline;
 use roaring::RoaringTreemap;
@@ -27,7 +28,7 @@ use crate::view::View;
 /// What one entry may spend on filters: a few milliseconds. A row costs its payload's size plus
 /// [`ROW_COST`], for each condition. All replicas must use equal values.
 const MAX_APPLY_COST: usize = 4 << 20;
-const ROW_COST: usize = 128;
+pub(crate) const ROW_COST: usize = 128;
 
 /// Returns the error of a write that has had no effect, and that its leader should propose again.
 pub(crate) fn create_deferral(reason: &str) -> Error {
@@ -138,7 +139,9 @@ impl PlannedFilter {
         // An item gains a vector without getting a new row.
         let tests_vectors = predicate.list_generations().next().is_some();
         let plan = plan.filter(|plan| {
-            plan.tenant_id == tenant.id && (!tests_vectors || view.is_unchanged_since(tenant, plan))
+            plan.tenant_id == tenant.id
+                && view.has_planned_uuid_keys(plan)
+                && (!tests_vectors || view.is_unchanged_since(tenant, plan))
         });
         Ok(Self {
             predicate,
@@ -292,14 +295,38 @@ impl View {
             item_count: tenant.item_count,
             vector_count: count_vectors(tenant),
             matching_rows: encode_rows(row_numbers).into(),
+            basis: self.create_plan_basis(tenant),
             ..WritePlan::default()
         }
     }
 
-    /// Returns whether the tenant has the items and vectors that `plan` was made for.
+    fn create_plan_basis(&self, tenant: &Tenant) -> Option<PlanBasis> {
+        let vector_counts = std::iter::zip(&self.generations, &tenant.coverages)
+            .map(|(generation, coverage)| (generation.metadata.id, coverage.vector_count));
+        (self.format_version >= CLUSTER_VERSION_5).then(|| PlanBasis {
+            uuid_keys: self.iter_uuid_keys().cloned().collect(),
+            vector_counts: vector_counts.collect(),
+        })
+    }
+
+    fn iter_uuid_keys(&self) -> impl Iterator<Item = &String> {
+        let uuid_type = i32::from(PayloadFieldType::Uuid);
+        (self.indexed_keys.iter())
+            .filter_map(move |(key, &field_type)| (field_type == uuid_type).then_some(key))
+    }
+
+    fn has_planned_uuid_keys(&self, plan: &WritePlan) -> bool {
+        self.format_version < CLUSTER_VERSION_5
+            || (plan.basis.as_ref()).is_some_and(|basis| self.iter_uuid_keys().eq(&basis.uuid_keys))
+    }
+
+    /// Returns whether the tenant has the items, vectors and `uuid` indexes that `plan` was made for.
+    /// Without a new row, items can only be deleted and a generation can only gain vectors, so equal
+    /// counts prove that neither has happened.
     pub fn is_unchanged_since(&self, tenant: &Tenant, plan: &WritePlan) -> bool {
         (tenant.id, tenant.item_count, count_vectors(tenant))
             == (plan.tenant_id, plan.item_count, plan.vector_count)
+            && plan.basis == self.create_plan_basis(tenant)
             && self
                 .items
                 .scan_tenant_since(tenant.id, plan.next_row_number)

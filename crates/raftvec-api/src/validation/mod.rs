@@ -39,6 +39,10 @@ impl WriteRequest {
         )?;
         target.check_documents_embedded(|| operation.has_document())?;
         (operation.find_filter()).map_or(Ok(()), Filter::check_deterministic)?;
+        if let Some(field) = operation.find_version_5_routing_field() {
+            require_field("target.route", target.route.as_ref())
+                .map_err(|error| error.add_context(field))?;
+        }
         match operation {
             Operation::Upsert(upsert) => check_batch("items", &upsert.items, Item::validate),
             Operation::Delete(list) => check_batch("ids", &list.ids, ItemId::validate),
@@ -66,8 +70,17 @@ impl WriteRequest {
             }
             Operation::MoveTenant(request) => request.validate(),
             Operation::MoveStep(step) => step.validate(target),
-            Operation::RecordRefusal(_) => {
-                require_field("target.route", target.route.as_ref()).map(drop)
+            Operation::RecordRefusal(record) => {
+                require_field("target.route", target.route.as_ref())?;
+                match &record.refusal {
+                    Some(refusal) if refusal.to_recordable().as_ref() != Some(refusal) => Err(
+                        Error::invalid_argument(format!("refusal cannot be recorded: {refusal}")),
+                    ),
+                    _ => Ok(()),
+                }
+            }
+            Operation::FenceSequences(_) => {
+                require_field("write_id", self.write_id.as_ref()).map(drop)
             }
             Operation::CreateTenant(_) | Operation::MergeDeletedTenant(_) => {
                 check_name("tenant", &target.tenant, 1)

@@ -19,6 +19,11 @@ impl Operation {
         if let Some(filter) = self.find_filter() {
             filter.check_cluster_version(cluster_version)?;
         }
+        if let Some(field) = self.find_version_5_routing_field() {
+            // A router can learn of the version before the shard's leader does, and then retries.
+            check_cluster_version(field, crate::CLUSTER_VERSION_5, cluster_version)
+                .map_err(|error| crate::Error::unavailable(error.message))?;
+        }
         match self {
             Self::DeleteTenant(DeleteTenant {
                 remainder: Some(filter),
@@ -48,6 +53,18 @@ impl Operation {
                 check_cluster_version("embedded_fields", CLUSTER_VERSION_4, cluster_version)
             }
             _ => self.check_model_version(cluster_version),
+        }
+    }
+
+    /// Names a part of the operation that only a router sets, and only from cluster version 5.
+    pub(super) fn find_version_5_routing_field(&self) -> Option<&'static str> {
+        match self {
+            Self::ConditionalUpsert(upsert) => upsert.ticket.and(Some("ticket")),
+            Self::CreateTenant(creation) => creation.incarnation.and(Some("incarnation")),
+            Self::DeleteTenant(deletion) => deletion.max_incarnation.and(Some("max_incarnation")),
+            Self::RecordRefusal(record) => (*record != Default::default()).then_some("refusal"),
+            Self::FenceSequences(_) => Some("fence_sequences"),
+            _ => None,
         }
     }
 

@@ -335,6 +335,7 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         has_dropped_generations: parts.iter().any(|part| part.has_dropped_generations),
         placements,
         lacks_schema: false,
+        tenant_incarnation: 0,
         default_activations: BTreeMap::new(),
     }
 }

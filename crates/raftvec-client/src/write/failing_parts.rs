@@ -77,7 +77,7 @@ impl Writer<'_> {
         }
         match writer.write_shard(shard_index, &dry_run).await {
             Ok(_) => Ok(false),
-            Err(error) if is_final_refusal(&error) => Ok(true),
+            Err(error) if error.is_final_refusal() => Ok(true),
             Err(error) => Err(convert_to_refusal(error)),
         }
     }
@@ -85,12 +85,18 @@ impl Writer<'_> {
     /// Sends the other parts only once the first has applied.
     pub(crate) async fn write_through_first_shard(
         &self,
-        parts: &[(u32, Operation)],
+        mut parts: Vec<(u32, Operation)>,
     ) -> Result<PartResults> {
-        let (first_part, other_parts) = parts.split_at(1);
+        let (first_part, other_parts) = parts.split_at_mut(1);
         let mut results = self.write_parts(first_part).await;
         let other_results = match &results[0].1 {
-            Ok(_) => Ok(self.write_parts(other_parts).await),
+            _ if other_parts.is_empty() => return Ok(results),
+            Ok(response) => {
+                for (_, part) in &mut *other_parts {
+                    self.assign_ticket(part, response);
+                }
+                Ok(self.write_parts(other_parts).await)
+            }
             Err(error) => self.record_refusal(error, other_parts).await,
         };
         results.extend(other_results.map_err(|error| Error {
@@ -108,14 +114,14 @@ impl Writer<'_> {
         parts: &[(u32, Operation)],
     ) -> Result<PartResults> {
         let mut results = self.record_refusal(&refusal, parts).await?;
-        if (results.iter()).all(|(_, result)| result.as_ref().is_err_and(is_final_refusal)) {
+        if (results.iter()).all(|(_, result)| result.as_ref().is_err_and(Error::is_final_refusal)) {
             return Err(refusal);
         }
         for error in results
             .iter_mut()
             .filter_map(|(_, result)| result.as_mut().err())
         {
-            if is_final_refusal(error) {
+            if error.is_final_refusal() {
                 *error = Error {
                     token: error.token.take(),
                     ..refusal.clone()
@@ -132,14 +138,25 @@ impl Writer<'_> {
         refusal: &Error,
         parts: &[(u32, Operation)],
     ) -> Result<PartResults> {
-        if self.caller_write_id.is_none() || !is_final_refusal(refusal) {
+        if self.caller_write_id.is_none() || !refusal.is_final_refusal() {
             return Err(refusal.clone());
         }
         let writer = Writer {
             node_id: None,
             ..*self
         };
-        let build_part = |&(index, _)| (index, Operation::RecordRefusal(RecordRefusal {}));
+        let mut recorded = refusal.to_recordable().map(Box::new);
+        let build_part = |(index, part): &(u32, Operation)| {
+            let record = self.has_cluster_version_5().then(|| RecordRefusal {
+                refusal: recorded.clone(),
+                covers_all_tenants: part.changes_schema() && self.route.tenant.is_empty(),
+            });
+            // The counts of the shards' errors are added up.
+            recorded
+                .iter_mut()
+                .for_each(|error| error.missing_count = 0);
+            (*index, Operation::RecordRefusal(record.unwrap_or_default()))
+        };
         let parts = Vec::from_iter(parts.iter().map(build_part));
         let results = writer.write_parts(&parts).await;
         let mut errors = results
@@ -147,7 +164,7 @@ impl Writer<'_> {
             .filter_map(|(_, result)| result.as_ref().err());
         // After a move, a retry gets the recorded refusal before it sends any part.
         match errors
-            .find(|error| !is_final_refusal(error) && error.code() != ErrorCode::StaleLayout)
+            .find(|error| !error.is_final_refusal() && error.code() != ErrorCode::StaleLayout)
         {
             None => Ok(results),
             Some(error) => Err(Error {
@@ -159,15 +176,6 @@ impl Writer<'_> {
             }),
         }
     }
-}
-
-/// Returns whether a shard answers each retry with `error`.
-fn is_final_refusal(error: &Error) -> bool {
-    use ErrorCode::{FailedPrecondition, InvalidArgument, NotFound};
-    matches!(
-        error.code(),
-        FailedPrecondition | InvalidArgument | NotFound
-    )
 }
 
 /// Returns whether an entry that omits an active generation has a stored or an earlier vector.

@@ -2,6 +2,7 @@
 
 pub(crate) mod failing_parts;
 pub(crate) mod preconditions;
+pub(crate) mod replacement_order;
 pub(crate) mod schema;
 pub(crate) mod sequence_fence;
 pub(crate) mod write_layouts;
@@ -64,8 +65,9 @@ pub(crate) struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    pub async fn write(&self, operation: &Operation) -> Result<WriteResponse> {
-        match operation {
+    /// Also returns whether the write had a part on every shard of a layout, under that layout's id.
+    async fn write_without_fences(&self, operation: &Operation) -> Result<(WriteResponse, bool)> {
+        let response = match operation {
             Operation::DeclareTenant(declaration) => {
                 Box::pin(self.declare_tenant(declaration.clone())).await
             }
@@ -74,14 +76,24 @@ impl Writer<'_> {
             _ if operation.changes_schema() && self.route.tenant.is_empty() => {
                 Box::pin(self.write_all_tenants(operation)).await
             }
-            _ => self.write_across_layouts(operation).await,
-        }
+            _ => return self.write_across_layouts(operation).await,
+        };
+        // In a collection with tenants, the empty name has neither items nor a layout.
+        let has_no_items = self.route.collection.spec.multi_tenant && self.route.tenant.is_empty();
+        Ok((response?, has_no_items))
+    }
+
+    fn has_cluster_version_5(&self) -> bool {
+        self.route.topology.get_cluster_version() >= raftvec_api::CLUSTER_VERSION_5
     }
 
     /// Returns the result of each part, or an error if no part has applied.
     pub async fn write_in_layout(&self, operation: &Operation) -> Result<PartResults> {
         let mut parts = self.split_operation(operation);
         if parts.len() > 1 {
+            if matches!(operation, Operation::CreateTenant(_)) && self.has_cluster_version_5() {
+                parts = (self.route).broadcast(&Box::pin(self.prepare_creation()).await?);
+            }
             let check_parts = async {
                 check_preconditions(self.route, operation).await?;
                 self.find_part_failing_precondition(&parts).await
@@ -90,10 +102,13 @@ impl Writer<'_> {
                 Ok(None) => {}
                 Ok(Some(index)) => {
                     parts.swap(0, index);
-                    return Box::pin(self.write_through_first_shard(&parts)).await;
+                    return Box::pin(self.write_through_first_shard(parts)).await;
                 }
                 Err(error) => return Box::pin(self.refuse_unless_applied(error, &parts)).await,
             }
+        }
+        if self.request_ticket(&mut parts[0].1) {
+            return Box::pin(self.write_through_first_shard(parts)).await;
         }
         Ok(self.write_parts(&parts).await)
     }
@@ -167,6 +182,7 @@ impl Writer<'_> {
                 condition: upsert.condition.clone(),
                 mode: upsert.mode,
                 delete_filter: upsert.delete_filter.clone(),
+                ticket: upsert.ticket,
             })
         };
         let parts = (self.route).split_by_id(&upsert.items, |item| item.id.as_ref(), build_part);

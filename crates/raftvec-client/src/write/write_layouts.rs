@@ -17,10 +17,11 @@ use crate::write::schema::tenant_agreement::{check_tenant_agreement, find_redund
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {
+    /// Also returns whether the write had a part on every shard of its last layout.
     pub(crate) async fn write_across_layouts(
         &self,
         operation: &Operation,
-    ) -> Result<WriteResponse> {
+    ) -> Result<(WriteResponse, bool)> {
         let (collection, tenant) = (&self.route.collection, self.route.tenant);
         let _reservation = reserve_write_copies(operation, self.route.shard_indexes.len())?;
         let mut min_version = 0;
@@ -53,7 +54,7 @@ impl Writer<'_> {
                     && applied_results.is_empty()
                     && let Some(result) = find_redundant_result(&route, operation).await
                 {
-                    return result;
+                    return result.map(|response| (response, false));
                 }
                 writer.write_in_layout(operation).await
             };
@@ -99,17 +100,15 @@ impl Writer<'_> {
                 applied_results.extend(results);
                 let response = merge_write_results(applied_results)?;
                 check_tenant_agreement(&route, operation, &response).await?;
-                return match self.fence_abandoned_sequences(has_reached_all_shards).await {
-                    Ok(()) => Ok(response),
-                    Err(error) => Err(error.add_token(&response.token.unwrap_or_default())),
-                };
+                return Ok((response, has_reached_all_shards));
             }
             results.retain(|(_, result)| result.is_ok());
-            if !results.is_empty() {
-                remainder = Some(exclude_ids(
-                    operation.clone(),
-                    find_slices(&route, &results),
-                ));
+            if let Some((shard_index, result)) = results.first() {
+                let mut operation = exclude_ids(operation.clone(), find_slices(&route, &results));
+                if let (true, Ok(response)) = (*shard_index == route.shard_indexes[0], result) {
+                    writer.assign_ticket(&mut operation, response);
+                }
+                remainder = Some(operation);
             }
             applied_results.extend(results);
             min_version = route.layout_version + 1;
@@ -172,6 +171,7 @@ fn exclude_ids(mut operation: Operation, slices: IdSlices) -> Operation {
         | Operation::DeclareTenant(_)
         | Operation::MergeDeletedTenant(_)
         | Operation::RecordRefusal(_)
+        | Operation::FenceSequences(_)
         | Operation::MoveTenant(_)
         | Operation::MoveStep(_) => {}
     }

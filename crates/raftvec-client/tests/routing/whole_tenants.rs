@@ -47,7 +47,10 @@ async fn change_that_leaves_a_tenants_shards_different_is_not_acknowledged() {
         ..Default::default()
     });
     for (operation, activations) in [
-        (Operation::CreateTenant(CreateTenant {}), [Some(true), None]),
+        (
+            Operation::CreateTenant(CreateTenant::default()),
+            [Some(true), None],
+        ),
         (
             Operation::DeleteTenant(Default::default()),
             [Some(true), None],
@@ -65,7 +68,7 @@ async fn change_that_leaves_a_tenants_shards_different_is_not_acknowledged() {
 #[tokio::test(start_paused = true)]
 async fn creation_or_deletion_that_changes_nothing_is_not_sent() {
     let (cluster, session) = open_split_tenant(|_| Some(true)).await;
-    let creation = Operation::CreateTenant(CreateTenant {});
+    let creation = Operation::CreateTenant(CreateTenant::default());
     let response = session.write(creation, None).await.unwrap();
     assert_eq!(response.token.unwrap().positions.len(), 2);
     assert!(cluster.writes.lock().is_empty());
@@ -84,7 +87,7 @@ async fn creation_waits_for_a_deletion_in_progress() {
         (call.index >= 6 || call.index < 4 && call.route.shard_index == 1).then_some(true)
     })
     .await;
-    let creation = Operation::CreateTenant(CreateTenant {});
+    let creation = Operation::CreateTenant(CreateTenant::default());
     session.write(creation, None).await.unwrap();
     assert!(cluster.writes.lock()[0].arrival_time > cluster.reads.lock()[5].arrival_time);
 }

@@ -26,7 +26,7 @@ struct ShardKeyBody {
 }
 
 async fn create_tenant(context: &Context, shard_key: ShardKey) -> Result<()> {
-    let creation = Operation::CreateTenant(CreateTenant {});
+    let creation = Operation::CreateTenant(CreateTenant::default());
     context.write(Some(shard_key), creation).await.map(drop)
 }
 
@@ -83,6 +83,7 @@ pub async fn delete_shard_key(context: Context) -> HttpResult {
             Operation::DeleteTenant(DeleteTenant {
                 remainder: None,
                 prevents_revival: true,
+                max_incarnation: None,
             }),
         )
         .await?;

@@ -82,6 +82,7 @@ pub fn convert_upsert(context: &Context, body: UpsertBody) -> Result<ParsedWrite
             condition,
             mode: mode.into(),
             delete_filter: None,
+            ticket: None,
         }),
     };
     Ok((body.shard_key, operation))

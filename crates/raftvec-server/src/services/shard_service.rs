@@ -238,6 +238,8 @@ fn frees_space(request: &WriteRequest) -> bool {
         Some(Operation::Delete(_) | Operation::DeleteByFilter(_) | Operation::DeleteTenant(_)) => {
             true
         }
+        // It may accompany a delete.
+        Some(Operation::FenceSequences(_)) => true,
         // A move must be able to start, end and abort. Only its imports add rows.
         Some(Operation::MoveTenant(_)) => true,
         Some(Operation::MoveStep(step)) => {

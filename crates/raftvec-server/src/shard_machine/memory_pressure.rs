@@ -73,6 +73,7 @@ pub fn adds_data(operation: &Operation) -> bool {
             | Operation::DeleteByFilter(_)
             | Operation::DeleteTenant(_)
             | Operation::RecordRefusal(_)
+            | Operation::FenceSequences(_)
             | Operation::MoveTenant(_)
             | Operation::ChangeGeneration(_)
             | Operation::ChangePayloadIndex(_)

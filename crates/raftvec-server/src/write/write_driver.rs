@@ -40,7 +40,15 @@ pub async fn propose_write(
     {
         return Box::pin(propose_planned_write(shard, scheduler, request.into())).await;
     }
-    wait_for_tenant(shard, get_tenant(&request.target)).await?;
+    let tenant = get_tenant(&request.target);
+    let _guard = match &shard.collection.spec {
+        Some(spec) if spec.multi_tenant && tenant.is_empty() => {
+            let lock = timeout(LOCK_TIMEOUT, shard.machine.tenant_locks.lock_all_tenants());
+            Some(lock.await.map_err(|_| create_lock_error())?)
+        }
+        _ => None,
+    };
+    wait_for_tenant(shard, tenant).await?;
     let _reservation = reserve_memory(shard, &request, 0).await?;
     propose_command(shard, Kind::Write(request)).await
 }
@@ -163,7 +171,7 @@ async fn wait_for_tenant(shard: &ShardReplica, tenant: &str) -> Result<()> {
     }
     let wait = async {
         OptionFuture::from(holder).await;
-        // No lock covers a write for all tenants, or a bulk write that has yet to be resumed.
+        // No lock covers a bulk write that has yet to be resumed.
         while store.has_bulk_write(tenant) {
             sleep(STEP_RETRY_DELAY).await;
         }

@@ -148,12 +148,17 @@ impl State {
             ..self.view.clone()
         });
         let action = match operation {
-            Operation::ConditionalUpsert(upsert) if operation.is_replacement() => {
-                let upserted_count =
-                    self.write_items(tenant_name, |writer| writer.upsert_items(&upsert.items))?;
+            Operation::ConditionalUpsert(upsert) if let Some(filter) = &upsert.delete_filter => {
+                let target = require_field("target", request.target.as_ref())?;
+                let matches =
+                    Vec::from_iter(self.view.find_live_rows(&tenant, matching_rows.iter()));
+                let upserted_count = self.write_items(tenant_name, |writer| {
+                    let items = writer.start_replacement(target, filter, upsert, matches)?;
+                    let get_row_number = |item| writer.view.items.get_row_number(item);
+                    rows = encode_rows(items.into_iter().map(get_row_number)).into();
+                    Ok(upsert.items.len())
+                })?;
                 tenant = self.view.get_tenant(tenant_name).into_owned();
-                let items = self.view.find_live_rows(&tenant, matching_rows.iter());
-                rows = encode_rows(items.map(|item| self.view.items.get_row_number(item))).into();
                 Action::ReplaceItems {
                     upserted_count,
                     version,

@@ -4,10 +4,9 @@ use bytes::Bytes;
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_EDITED_BYTES};
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::{
-    ConditionalUpsert, Error, Filter, Item, ItemId, PayloadEdit, PayloadEditor, Result, UpsertMode,
-    WritePlan, require_field,
+    ConditionalUpsert, Error, ItemId, PayloadEdit, PayloadEditor, Result, UpsertMode, WritePlan,
+    require_field,
 };
-use raftvec_mutation::{Mutation, is_enabled};
 
 use super::items::{ItemWriter, add_id_context};
 use crate::item::Id;
@@ -62,28 +61,6 @@ impl ItemWriter<'_> {
             selected.extend(is_selected.then(|| item.clone()));
         }
         self.upsert_items(&selected)
-    }
-
-    /// Returns the number of `items`, plus that of the deleted items with other ids.
-    pub fn replace_matches(
-        &mut self,
-        filter: &Filter,
-        items: &[Item],
-        plan: Option<&WritePlan>,
-    ) -> Result<usize> {
-        let matches = self.find_matches(filter, plan)?.into_iter();
-        let row_numbers = Vec::from_iter(matches.map(|item| self.view.items.get_row_number(item)));
-        // The upsert can still be refused, so it precedes the deletes.
-        let upserted_count = self.upsert_items(items)?;
-        if is_enabled(Mutation::DeleteUpsertedMatches) {
-            let matches = self.find_matches(filter, plan)?;
-            return Ok(upserted_count + self.delete_items(&matches));
-        }
-        let remaining = Vec::from_iter(
-            self.view
-                .find_live_rows(&self.tenant, row_numbers.into_iter()),
-        );
-        Ok(upserted_count + self.delete_items(&remaining))
     }
 
     pub fn check_existence(&self, ids: &[&ItemId]) -> Result<()> {

@@ -12,6 +12,7 @@ mod move_recovery;
 mod moves;
 mod payload_indexes;
 mod quarantine;
+mod replacements;
 mod schema;
 mod schema_recovery;
 mod tenants;
@@ -38,6 +39,7 @@ pub(crate) use self::bulk_writes::{
 };
 pub(crate) use self::decoding::{DecodedEntry, PreparedVectors, decode_entries};
 pub(crate) use self::edits::EditSize;
+pub(crate) use self::replacements::{AppliedReplacement, AppliedReplacements};
 use crate::ShardConfig;
 use crate::deduplication::{Admission, DeduplicationTable};
 use crate::id_map::IdMap;
@@ -96,6 +98,7 @@ impl State {
                 | shard_command::Kind::PlannedWrite(_)
                 | shard_command::Kind::ContinueBulkWrite(_)))
         );
+        self.view.drop_old_replacements();
         self.compact_tables(usize::from(!is_write) * self.view.config.segment_bytes);
         Ok(result.unwrap_or_else(|error| encode_result(Err(error))))
     }
@@ -124,6 +127,7 @@ impl State {
                 self.deduplication
                     .expire_clients(log_index.min(*through_index));
                 self.view.expire_layouts(*through_index);
+                self.view.expire_replacements(*through_index);
                 self.view.expire_keyed_write_refusals(*through_index);
                 Ok(encode_result(Ok(self.create_response())))
             }
@@ -143,6 +147,10 @@ impl State {
         request: &WriteRequest,
         plan: Option<&WritePlan>,
     ) -> Result<Bytes> {
+        if let Some(Operation::FenceSequences(_)) = request.operation {
+            self.fence_sequences(request)?;
+            return Ok(encode_result(Ok(self.create_response())));
+        }
         // This includes a retry of the bulk write itself, whose result is not final.
         self.view.check_no_bulk_write(get_tenant(&request.target))?;
         let write_id = request.write_id.as_ref();
@@ -158,7 +166,13 @@ impl State {
             .deduplication
             .admit_write(write_id, &record_ids, log_index, max_result_count)?
         {
-            Admission::Duplicate(result) => Ok(result),
+            Admission::Duplicate(result) => {
+                // A retry may have abandoned sequences that its first attempt had not.
+                if self.view.format_version >= raftvec_api::CLUSTER_VERSION_5 {
+                    self.fence_sequences(request)?;
+                }
+                Ok(mark_duplicate(request, result))
+            }
             Admission::New(client_id) => {
                 self.view.check_quarantine(request)?;
                 self.view.check_intact_results(write_id)?;
@@ -193,6 +207,18 @@ impl State {
                 Ok(result)
             }
         }
+    }
+
+    fn fence_sequences(&mut self, request: &WriteRequest) -> Result<()> {
+        let write_id = require_field("write_id", request.write_id.as_ref())?;
+        let tenant = get_tenant(&request.target);
+        self.deduplication.fence_sequences(
+            tenant,
+            &self.list_record_ids(write_id, tenant)[0],
+            write_id,
+            self.view.applied_index,
+            self.view.config.max_recorded_result_count,
+        )
     }
 
     /// Like [`WriteId::list_record_ids`], at the cluster version that the log has reached.
@@ -254,7 +280,9 @@ impl State {
             self.view.check_route(target, scope, Access::Write)?;
         }
         let tenant = self.view.check_target(request.target.as_ref(), scope)?;
-        if scope.covers_all_tenants(tenant) && !self.view.has_schema() {
+        if (scope.covers_all_tenants(tenant) && !self.view.has_schema())
+            || self.view.is_deletion_outdated(tenant, operation)
+        {
             return Ok(self.create_response());
         }
         if matches!(
@@ -288,7 +316,7 @@ impl State {
                 match upsert.mode() {
                     _ if let Some(filter) = &upsert.delete_filter => self
                         .write_items(tenant, |writer| {
-                            writer.replace_matches(filter, &upsert.items, plan)
+                            writer.replace_matches(target, filter, upsert, plan)
                         })?,
                     UpsertMode::MarkAbsent => self.mark_absent_ids(target, &upsert.items)?,
                     UpsertMode::InsertMarked => self.write_items(tenant, |writer| {
@@ -319,13 +347,14 @@ impl State {
                 response.partition = Some(self.apply_move_step(tenant, step)?.into());
                 0
             }
-            Operation::RecordRefusal(_) => {
-                return Err(Error::failed_precondition(
+            Operation::RecordRefusal(record) => {
+                return Err(record.refusal.as_deref().cloned().unwrap_or_else(|| Error::failed_precondition(
                     "another shard has refused this write; use a new Idempotency-Key or write id",
-                ));
+                )));
             }
-            Operation::CreateTenant(_) => {
-                self.view.create_tenant(tenant);
+            Operation::FenceSequences(_) => 0,
+            Operation::CreateTenant(creation) => {
+                self.view.create_incarnation(tenant, creation.incarnation);
                 0
             }
             Operation::SetTenantPolicy(policy) => {
@@ -403,6 +432,22 @@ fn encode_result(result: Result<WriteResponse>) -> Bytes {
     use shard_command_result::Kind;
     let kind = Some(result.map_or_else(Kind::Refused, Kind::Applied));
     ShardCommandResult { kind }.encode_to_vec().into()
+}
+
+/// Sets [`WriteResponse::is_duplicate`] in the recorded `result` of a change for all tenants.
+fn mark_duplicate(request: &WriteRequest, result: Bytes) -> Bytes {
+    if get_tenant(&request.target).is_empty()
+        && (request.operation.as_ref()).is_some_and(Operation::changes_schema)
+        && let Ok(ShardCommandResult {
+            kind: Some(shard_command_result::Kind::Applied(response)),
+        }) = ShardCommandResult::decode(result.clone())
+    {
+        return encode_result(Ok(WriteResponse {
+            is_duplicate: true,
+            ..response
+        }));
+    }
+    result
 }
 
 fn is_layout_retired(request: &WriteRequest, error: &Error) -> bool {

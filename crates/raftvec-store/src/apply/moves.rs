@@ -111,6 +111,7 @@ impl State {
             coverage.is_active = cutover.active_generations.contains(name);
         }
         tenant.extension.is_deleted = cutover.is_deleted;
+        tenant.extension.incarnation = 0;
         self.view.tenants.insert(name, tenant);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Creates and declares tenants, and sets whether they must be created.
 
 use raftvec_api::sharding::get_initial_layout;
+use raftvec_api::write_request::Operation;
 use raftvec_api::{
     CLUSTER_VERSION_3, CLUSTER_VERSION_4, DeclareTenant, DeleteTenant, Error, MergeDeletedTenant,
     MoveTenant, Result, TenantLayout, TenantMove, TenantMoveState, TenantPolicy,
@@ -11,9 +12,23 @@ use crate::view::View;
 
 impl View {
     pub(crate) fn create_tenant(&mut self, name: &str) {
+        self.create_incarnation(name, None);
+    }
+
+    /// See [`raftvec_api::CreateTenant::incarnation`].
+    pub(super) fn create_incarnation(&mut self, name: &str, incarnation: Option<u32>) {
         let mut tenant = self.get_tenant(name).into_owned();
-        tenant.extension.is_deleted = false;
+        if incarnation.is_none_or(|incarnation| incarnation > tenant.extension.incarnation) {
+            clear_deletion_mark(&mut tenant, self.format_version);
+            tenant.extension.incarnation = incarnation.unwrap_or(tenant.extension.incarnation);
+        }
         self.tenants.insert(name, tenant);
+    }
+
+    /// Returns whether `operation` finishes the deletion of an earlier incarnation of the tenant.
+    pub(super) fn is_deletion_outdated(&self, name: &str, operation: &Operation) -> bool {
+        matches!(operation, Operation::DeleteTenant(DeleteTenant { max_incarnation: Some(limit), .. })
+            if *limit < self.get_tenant(name).extension.incarnation)
     }
 
     /// Returns whether `deletion` marks its tenant, even without explicit tenants.
@@ -47,8 +62,8 @@ impl View {
             )));
         }
         if self.has_explicit_tenants && !policy.is_explicit {
-            self.tenants
-                .update_all(|tenant| tenant.extension.is_deleted = false);
+            let format_version = self.format_version;
+            (self.tenants).update_all(|tenant| clear_deletion_mark(tenant, format_version));
         }
         self.has_explicit_tenants = policy.is_explicit;
         Ok(())
@@ -204,6 +219,14 @@ impl View {
             )));
         }
         Ok(())
+    }
+}
+
+fn clear_deletion_mark(tenant: &mut Tenant, format_version: u32) {
+    let extension = &mut tenant.extension;
+    if std::mem::take(&mut extension.is_deleted) && format_version >= raftvec_api::CLUSTER_VERSION_5
+    {
+        extension.incarnation = extension.incarnation.saturating_add(1);
     }
 }
 

@@ -119,6 +119,7 @@ impl View {
                 ..self.purge
             };
             self.expire_absence_markers(time_s);
+            self.erase_replacement_filters();
         }
         let mut budget_bytes = self.config.segment_bytes / 2;
         while let Some(cursor) = self.purge.cursor {

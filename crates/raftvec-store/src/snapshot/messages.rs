@@ -118,6 +118,8 @@ pub(super) struct State {
     pub placements: Vec<Placement>,
     #[prost(message, repeated, tag = "20")]
     pub absence_markers: Vec<TenantMarkers>,
+    #[prost(message, repeated, tag = "75")]
+    pub replacements: Vec<Replacement>,
     #[prost(uint32, tag = "13")]
     pub last_tenant_id: u32,
     #[prost(uint64, tag = "14")]
@@ -221,6 +223,8 @@ pub(super) struct Tenant {
     pub is_deleted: bool,
     #[prost(message, optional, boxed, tag = "8")]
     pub bulk_write: Option<Box<BulkWrite>>,
+    #[prost(uint32, tag = "75")]
+    pub incarnation: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -318,6 +322,17 @@ pub(super) struct Placement {
     /// Unset if the record no longer exists.
     #[prost(message, optional, tag = "2")]
     pub record: Option<StoredPlacement>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Replacement {
+    #[prost(string, tag = "1")]
+    pub tenant: String,
+    #[prost(uint64, tag = "2")]
+    pub ticket: u64,
+    /// Absent if it was removed.
+    #[prost(message, optional, tag = "3")]
+    pub record: Option<crate::apply::AppliedReplacement>,
 }
 
 #[derive(Clone, PartialEq, Message)]

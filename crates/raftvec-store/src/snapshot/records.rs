@@ -33,6 +33,7 @@ pub(super) fn encode_tenant(name: &str, tenant: Option<&Tenant>) -> messages::Te
             })
         }),
         is_deleted: tenant.extension.is_deleted,
+        incarnation: tenant.extension.incarnation,
         bulk_write: tenant.extension.bulk_write.clone().map(encode_bulk_write),
     }
 }
@@ -58,6 +59,7 @@ pub(super) fn decode_tenant(tenant: messages::Tenant) -> ParseResult<Option<Tena
         }),
         extension: TenantExtension {
             is_deleted: tenant.is_deleted,
+            incarnation: tenant.incarnation,
             bulk_write: bulk_write.transpose()?,
         },
     }))

@@ -73,6 +73,7 @@ impl CapturedSnapshot {
         self.view.config = Arc::new(config);
         // The source may have had later writes to the marked ids.
         self.view.absence_markers.clear();
+        self.view.applied_replacements.clear();
         self.saved_state = Arc::default();
         self
     }
@@ -251,6 +252,7 @@ impl SnapshotWriter<'_> {
             indexed_keys: view.indexed_keys,
             clients,
             absence_markers: view.absence_markers,
+            applied_replacements: view.applied_replacements,
             format_version: view.format_version,
             last_override: view.last_override,
             has_explicit_tenants: view.has_explicit_tenants,

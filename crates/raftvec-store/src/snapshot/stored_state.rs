@@ -12,7 +12,7 @@ use super::records::{
     decode_client, decode_marker, decode_tenant, encode_client, encode_marker, encode_tenant,
 };
 use super::stored_rows::{RowFiles, StoredRows, StoredTable};
-use crate::apply::AbsenceMarkers;
+use crate::apply::{AbsenceMarkers, AppliedReplacements};
 use crate::deduplication::ClientRecords;
 use crate::generation::GenerationMetadata;
 use crate::overrides::OverrideRecord;
@@ -36,6 +36,7 @@ pub(super) struct StoredState {
     pub tenants: TenantTable,
     pub clients: ClientRecords,
     pub absence_markers: AbsenceMarkers,
+    pub applied_replacements: AppliedReplacements,
     pub placements: Placements,
     pub has_explicit_tenants: bool,
     pub last_override: OverrideRecord,
@@ -94,6 +95,15 @@ impl StoredState {
                     markers: markers.into_iter().flatten().map(encode_marker).collect(),
                 },
             ),
+            replacements: list_changes(
+                &previous.applied_replacements,
+                &self.applied_replacements,
+                |(name, ticket), record| messages::Replacement {
+                    tenant: name.to_string(),
+                    ticket: *ticket,
+                    record: record.cloned(),
+                },
+            ),
             last_tenant_id: self.tenants.last_id,
             expired_client_index: self.clients.expired_index,
             has_explicit_tenants: self.has_explicit_tenants,
@@ -137,6 +147,10 @@ impl StoredState {
             let markers = (!markers.is_empty()).then_some(markers);
             apply_change(&mut self.absence_markers, change.tenant.into(), markers);
         }
+        for change in delta.replacements {
+            let key = (change.tenant.into(), change.ticket);
+            apply_change(&mut self.applied_replacements, key, change.record);
+        }
         for client in delta.clients {
             let id = client.get_id();
             apply_change(&mut self.clients.clients, id, decode_client(client));
@@ -158,6 +172,7 @@ impl StoredState {
             indexed_keys: Arc::new(delta.indexed_keys),
             tenants: self.tenants,
             absence_markers: self.absence_markers,
+            applied_replacements: self.applied_replacements,
             clients: ClientRecords {
                 clients: self.clients.clients,
                 expired_index: delta.expired_client_index,

@@ -22,6 +22,7 @@ pub fn write_marked(
         items: items.collect(),
         condition: None,
         mode: mode.into(),
+        ticket: None,
     });
     Ok(replica.try_write_with_id(upsert, None)?.affected_count)
 }

@@ -421,6 +421,9 @@ fn undone_tenant_deletion_that_was_applying_in_steps_leaves_the_tenant_on_all_sh
     let write_id = crate::bulk_writes::create_write_id();
     let deletion = Write::DeleteTenant(Default::default());
     let request = shards[0].create_request(deletion.clone(), write_id.clone());
+    // A leader plans once its log has the version of the entry.
+    let noop = shard_command::Kind::ExpireClientsThroughIndex(0);
+    shards[0].apply_command(encode_command(noop)).unwrap();
     let plan = shards[0].plan_write(&request, None);
     shards[0].apply_plan(&request, &plan).unwrap();
     assert!(shards[0].shard.has_bulk_write(TENANT));

@@ -227,3 +227,56 @@ fn edit_counts_its_copied_rows_as_appended() {
     ));
     assert!(replica.shard.get_appended_bytes() > 2 * upserted_bytes);
 }
+
+#[test]
+fn plan_is_not_used_after_the_uuid_indexes_have_changed() {
+    const UUID: &str = "550e8400-e29b-41d4-a716-446655440000";
+    let spec = PayloadIndexSpec {
+        key: "owner".into(),
+        field_type: PayloadFieldType::Uuid.into(),
+    };
+    let change_index = |replica: &mut Replica, is_indexed: bool| {
+        let kind = match is_indexed {
+            true => payload_index_change::Kind::Create(spec.clone()),
+            false => payload_index_change::Kind::Drop(spec.key.clone()),
+        };
+        let change = PayloadIndexChange {
+            kind: Some(kind),
+            ..PayloadIndexChange::default()
+        };
+        (replica.select_tenant("")).write(Write::ChangePayloadIndex(change));
+        replica.select_tenant(TENANT);
+    };
+    for is_indexed in [true, false] {
+        let mut replica = create_replica(0);
+        replica.write(upsert_items([Item {
+            payload: format!(r#"{{"owner": "{}"}}"#, UUID.to_uppercase()).into(),
+            ..create_item(1, 1, &["v1"])
+        }]));
+        change_index(&mut replica, !is_indexed);
+        let deletion = Write::DeleteByFilter(Filter::match_any("owner", [UUID]));
+        let request = replica.create_request(deletion, None);
+        let plan = replica.plan_write(&request, None);
+        change_index(&mut replica, is_indexed);
+        let response = replica.apply_plan(&request, &plan).unwrap();
+        assert_eq!(response.affected_count, u64::from(is_indexed));
+    }
+}
+
+#[test]
+fn plan_is_not_used_after_a_backfill_and_a_drop_of_as_many_vectors() {
+    let mut replica = Replica::new(&["v1"]);
+    (replica.select_tenant("")).write(change_generation(Change::Add(create_spec("v2"))));
+    (replica.select_tenant(TENANT)).write(upsert_ids(0..10, &["v1"]));
+    let version = replica.shard.get_applied_index();
+    let request = replica.create_request(Write::DeleteByFilter(!Filter::has_vector("v2")), None);
+    let plan = replica.plan_write(&request, None);
+    assert_eq!(replica.write(backfill_ids(0..10, version, "v2")), 10);
+    for change in [Change::Deactivate("v1".into()), Change::Drop("v1".into())] {
+        replica.select_tenant("").write(change_generation(change));
+    }
+    assert_eq!(
+        replica.apply_plan(&request, &plan).unwrap().affected_count,
+        0
+    );
+}

@@ -222,3 +222,17 @@ fn record_of_cluster_version_2_is_found_by_the_alternate_id_from_version_4() {
         assert_eq!(replica.count_items(None), Ok(expected_count));
     }
 }
+
+#[test]
+fn retry_records_the_sequences_that_its_first_attempt_had_not_abandoned() {
+    let mut replica = Replica::new(&["a"]);
+    for lowest_sequence in [1, 2] {
+        let write_id = create_id(1, 2, lowest_sequence, 0);
+        replica
+            .try_write_with_id(delete_ids([1]), write_id)
+            .unwrap();
+    }
+    let error = upsert_one(&mut replica, create_id(1, 1, 1, 0)).unwrap_err();
+    assert_eq!(error.code(), ErrorCode::OutcomeUnknown);
+    assert_eq!(replica.count_items(None), Ok(0));
+}

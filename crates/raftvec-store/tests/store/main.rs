@@ -22,6 +22,7 @@ mod moves;
 mod payload_index_files;
 mod purge;
 mod repeated_ids;
+mod replacement_order;
 mod search;
 mod snapshots;
 mod sparse;

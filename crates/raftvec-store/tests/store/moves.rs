@@ -314,9 +314,10 @@ fn remainder_of_a_deletion_spares_the_deleted_slices() {
             .write(Write::DeleteTenant(DeleteTenant {
                 remainder,
                 prevents_revival: false,
+                max_incarnation: None,
             }));
         if expected_ids.is_empty() {
-            shard.write(Write::CreateTenant(CreateTenant {}));
+            shard.write(Write::CreateTenant(CreateTenant::default()));
         }
         assert_eq!(shard.list_ids(), expected_ids);
     }
@@ -334,6 +335,7 @@ fn remainder_that_leaves_no_item_deletes_an_explicit_tenant() {
         .write(Write::DeleteTenant(DeleteTenant {
             remainder,
             prevents_revival: false,
+            max_incarnation: None,
         }));
     assert_eq!(
         shard.count_items(None).unwrap_err().code(),
@@ -506,6 +508,7 @@ fn deleted_shard_key_stays_deleted_through_a_quarantine() {
     shard.write(Write::DeleteTenant(DeleteTenant {
         remainder: None,
         prevents_revival: true,
+        max_incarnation: None,
     }));
     let adoption = CopyAdoption {
         cutover: Some(Cutover {

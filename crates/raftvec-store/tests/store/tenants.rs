@@ -203,7 +203,7 @@ fn tenant_policy_and_deletion_survive_a_restore() {
     for tenant in [TENANT, "unknown"] {
         replica.select_tenant(tenant);
         replica.assert_refused(upsert_ids([1], &["a"]), ErrorCode::NotFound);
-        replica.write(Write::CreateTenant(CreateTenant {}));
+        replica.write(Write::CreateTenant(CreateTenant::default()));
         assert_eq!(replica.write(upsert_ids([1], &["a"])), 1);
     }
 }

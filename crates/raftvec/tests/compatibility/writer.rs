@@ -251,6 +251,7 @@ pub fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
             items: build_items(select_ids(3), revision, &["v1"]),
             condition: Some(!build_indexed_filter()),
             mode: UpsertMode::UpdateOnly.into(),
+            ticket: None,
         }),
         Operation::UpdateVectors(UpdateVectors {
             items: updates

@@ -200,3 +200,18 @@ async fn batch_applies_in_order_and_reports_where_it_stopped() {
         json!([[1, {"a": 1}], [2, {}], [4, {}]])
     );
 }
+
+#[tokio::test]
+async fn concurrent_replacements_on_a_split_tenant_leave_one_whole_revision() {
+    let api = start_with_tenants().await;
+    let creation = json!({"shard_key": "acme", "shards_number": 3});
+    api.call("PUT /collections/c/shards", creation).await;
+    for article in 0..100 {
+        let replace = async |node_index: usize| {
+            let body = build_replacement(article, 2 * node_index as u64 + 1);
+            (send_request(api.build_request(node_index, BATCH, body)).await).get_result()
+        };
+        tokio::join!(replace(0), replace(1), replace(2));
+        read_revision(&api, article).await;
+    }
+}

@@ -158,3 +158,35 @@ async fn expensive_delete_finishes_under_continuous_writes_of_its_tenant() -> Re
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_for_all_tenants_succeeds_beside_overlapping_large_edits() -> Result<()> {
+    let (_cluster, session) = start_cluster().await?;
+    let sessions = Vec::from_iter((0..10).map(|index| session.with_tenant(format!("t{index}"))));
+    for (index, session) in std::iter::zip(0.., &sessions) {
+        (session.upsert(create_items(0..12_000 + 2_000 * index, "{}"))).await?;
+    }
+    let edit_count = tokio::sync::watch::Sender::new(0);
+    let edit_repeatedly = async |session: &Session| -> Result<()> {
+        loop {
+            let change = Change::Overwrite(r#"{"a":1}"#.into());
+            (session.edit_payload(Selection::Filter(Filter::and([])), change)).await?;
+            edit_count.send_modify(|count| *count += 1);
+        }
+    };
+    let change_policy = async {
+        let mut counts = edit_count.subscribe();
+        counts.wait_for(|count| *count >= sessions.len()).await?;
+        for is_explicit in [true, false, true] {
+            session
+                .with_tenant("")
+                .set_tenant_policy(is_explicit)
+                .await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = futures::future::try_join_all(sessions.iter().map(edit_repeatedly)) => result.map(drop),
+        result = change_policy => result,
+    }
+}

@@ -45,6 +45,7 @@ async fn conditional_writes_and_edits_skip_deleted_items_and_survive_a_restart()
         items: build_items((0..15).chain(25..30), 2, &["v1"]),
         condition: Some(is_edited.clone()),
         mode: UpsertMode::UpdateOnly.into(),
+        ticket: None,
     };
     assert_eq!(
         session.upsert_conditionally(upsert).await?.affected_count,

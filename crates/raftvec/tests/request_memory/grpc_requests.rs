@@ -67,6 +67,7 @@ fn encode_update(collection: &str, item_count: u64, sparse_vectors: &[SparseVect
         items: items.collect(),
         condition: None,
         mode: UpsertMode::UpdateOnly.into(),
+        ticket: None,
     };
     encode_frame(&WriteRequest {
         target: create_target(collection),

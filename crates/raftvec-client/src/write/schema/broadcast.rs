@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use raftvec_api::sharding::get_initial_layout;
 use raftvec_api::write_request::Operation as WriteOperation;
-use raftvec_api::{Error, Result, WriteId, WriteResponse};
+use raftvec_api::{Error, RecordRefusal, Result, WriteId, WriteResponse};
 
 use crate::read::all_tenants::has_missed_move;
 use crate::read::merge::merge_write_results;
@@ -22,27 +22,42 @@ fn may_have_lost_result((_, result): &(u32, Result<WriteResponse>)) -> bool {
         .is_err_and(|error| error.may_have_lost_result)
 }
 
+fn is_duplicate((_, result): &(u32, Result<WriteResponse>)) -> bool {
+    result.as_ref().is_ok_and(|response| response.is_duplicate)
+}
+
 impl Writer<'_> {
     /// `operation` must be idempotent.
     pub(crate) async fn write_all_tenants(
         &self,
         operation: &WriteOperation,
     ) -> Result<WriteResponse> {
-        let required_generations = check_change_for_all_tenants(self.route, operation).await?;
+        let required_generations = match check_change_for_all_tenants(self.route, operation).await {
+            Ok(names) => names,
+            Err(refusal) => {
+                self.refuse_change_unless_applied(refusal, operation)
+                    .await?;
+                Vec::new()
+            }
+        };
+        if matches!(operation, WriteOperation::SetTenantPolicy(policy) if !policy.is_explicit) {
+            self.finish_all_deletions().await?;
+        }
         // The other changes concern names, which are never reused, so a repetition has no effect.
         let mut write_id = self.caller_write_id.map(|write_id| WriteId {
             requires_intact_results: Setting::from_operation(operation).is_some(),
             ..write_id.clone()
         });
-        let mut earlier_results = Vec::new();
+        let (mut earlier_results, mut may_repeat) = (PartResults::new(), true);
         loop {
             let writer = Writer {
                 caller_write_id: write_id.as_ref(),
                 ..*self
             };
-            let mut results = writer
-                .write_shards_with_schema(operation, &required_generations)
-                .await;
+            let mut results = match may_repeat {
+                false => writer.fetch_recorded_repetition().await?,
+                true => (writer.write_shards_with_schema(operation, &required_generations)).await,
+            };
             if let Some(write_id) = write_id.as_mut().filter(|id| id.requires_intact_results)
                 && results.iter().any(may_have_lost_result)
             {
@@ -66,8 +81,39 @@ impl Writer<'_> {
                 check_agreement(self.route, operation, &response).await?;
                 return Ok(response);
             }
+            // A repetition for an earlier attempt would undo the changes that have followed it.
+            may_repeat = write_id.is_none()
+                || Setting::from_operation(operation).is_none()
+                || !earlier_results.iter().any(is_duplicate);
             write_id = write_id.map(|write_id| write_id.scope_to_layout(u64::MAX));
         }
+    }
+
+    /// Returns the results of the repetition that an earlier attempt has made, and applies nothing.
+    async fn fetch_recorded_repetition(&self) -> Result<PartResults> {
+        let lookup = WriteOperation::RecordRefusal(RecordRefusal::default());
+        let results = self.write_shards_with_schema(&lookup, &[]).await;
+        match results.iter().find_map(|(_, result)| result.as_ref().err()) {
+            None => Ok(results),
+            Some(error) => Err(Error::outcome_unknown(format!(
+                "the change applied on all shards, but may have missed a tenant that moved between its \
+                 attempts; to apply it to all tenants, use a new Idempotency-Key or write id: {error}"
+            ))),
+        }
+    }
+
+    /// Returns the `refusal` of the router's checks, unless an earlier attempt passed them.
+    async fn refuse_change_unless_applied(
+        &self,
+        refusal: Error,
+        operation: &WriteOperation,
+    ) -> Result<()> {
+        if !self.has_cluster_version_5() {
+            return Err(refusal);
+        }
+        let route = &(self.route).with_layout(get_initial_layout(&self.route.collection.spec, ""));
+        let (writer, parts) = (Writer { route, ..*self }, route.broadcast(operation));
+        merge_write_results(writer.refuse_unless_applied(refusal, &parts).await?).map(drop)
     }
 
     /// Decides for the shards that `force-rejoin` has overridden. Such a shard has regained the

@@ -1,5 +1,6 @@
 //! A router sends each kind of write, and keyed retries of earlier ones, before each call of a move.
 
+mod interruptions;
 mod model;
 mod network;
 

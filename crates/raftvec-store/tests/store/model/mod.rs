@@ -52,7 +52,12 @@ impl CheckedReplica {
             && let Some((command, expected)) =
                 self.history[lowest_sequence..].choose(&mut self.random)
         {
-            assert_eq!(&self.replica.apply_command(command.clone()), expected);
+            let result =
+                (self.replica.apply_command(command.clone())).map(|response| WriteResponse {
+                    is_duplicate: false,
+                    ..response
+                });
+            assert_eq!(&result, expected);
             return;
         }
         let write_id = WriteId {

@@ -60,6 +60,7 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
                 condition,
                 mode,
                 delete_filter,
+                ticket: None,
             })
         }
         108..114 => Write::UpdateVectors(UpdateVectors {

@@ -103,7 +103,7 @@ fn check_random_writes(seed: u64) {
         let (tenant, model) = (TENANTS[tenant_index], &mut models[tenant_index]);
         leader
             .select_tenant(tenant)
-            .write(Write::CreateTenant(CreateTenant {}));
+            .write(Write::CreateTenant(CreateTenant::default()));
         leader.write(draw_write(&leader, model, &mut random));
         if step % 50 == 0 {
             schedule_purge(&mut leader);

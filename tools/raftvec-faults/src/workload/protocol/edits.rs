@@ -20,6 +20,7 @@ pub fn encode_edit(tenant: &Tenant, write_id: WriteId, edit: &Edit) -> Operation
             items: build_items(tenant, write_id, keys, generations),
             condition: encode_filter(*condition),
             mode: encode_mode(*mode).into(),
+            ticket: None,
         }),
         Edit::Replace {
             bucket,

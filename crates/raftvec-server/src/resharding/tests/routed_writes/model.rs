@@ -68,7 +68,7 @@ pub fn list_writes() -> Vec<KeyedWrite> {
             Operation::SetTenantPolicy(TenantPolicy { is_explicit: true }),
         ),
         (TENANT, Operation::DeleteTenant(DeleteTenant::default())),
-        (TENANT, Operation::CreateTenant(CreateTenant {})),
+        (TENANT, Operation::CreateTenant(CreateTenant::default())),
         upsert_items(0..8, &["v2"]),
     ];
     Vec::from_iter(

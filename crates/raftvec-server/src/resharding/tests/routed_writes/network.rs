@@ -11,6 +11,8 @@ pub const CALL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct TestNetwork {
     pub shards: TestShards,
+    /// This shard refuses the routers' writes.
+    pub unwritable_shard_index: Mutex<Option<u32>>,
     call_lock: tokio::sync::Mutex<()>,
 }
 
@@ -18,6 +20,7 @@ impl TestNetwork {
     pub fn new() -> Self {
         Self {
             shards: TestShards::new(),
+            unwritable_shard_index: Mutex::default(),
             call_lock: tokio::sync::Mutex::default(),
         }
     }
@@ -66,6 +69,9 @@ impl MoveShards for TestNetwork {
 impl NodeConnector for TestNetwork {
     async fn write(&self, _: &Node, request: WriteRequest) -> Result<WriteResponse> {
         let shard_index = get_shard_index(request.target.as_ref());
+        if *self.unwritable_shard_index.lock() == Some(shard_index) {
+            return Err(Error::unavailable("the shard has no majority"));
+        }
         let command = ShardCommand {
             format_version: MAX_CLUSTER_VERSION,
             kind: Some(shard_command::Kind::Write(request)),

@@ -1,0 +1,94 @@
+//! Finishes a deletion that has reached only some shards of a tenant, before its marks are cleared.
+//!
+//! One shard's mark makes the tenant deleted for all readers, so its other shards must lose their
+//! items. A creation that has reached only some shards leaves the same marks, but those shards have a
+//! greater incarnation, and keep the items that were written since.
+
+use raftvec_api::write_request::Operation;
+use raftvec_api::{CreateTenant, DeleteTenant, Describe, ErrorCode, Result};
+
+use crate::read::{describe_all_tenants, describe_each_shard};
+use crate::routing::Route;
+use crate::transport::connector::convert_to_refusal;
+use crate::write::Writer;
+
+/// Returns the incarnation that a creation gives the tenant.
+async fn finish_deletion(route: &Route<'_>) -> Result<u32> {
+    let (mut incarnations, mut deleted_incarnation) = (Vec::new(), None);
+    for result in describe_each_shard(route, Describe::default()).await {
+        incarnations.push(match result {
+            Ok(description) => (description.tenant_incarnation, false),
+            Err(error) if error.code() == ErrorCode::NotFound => {
+                deleted_incarnation = deleted_incarnation.max(Some(error.tenant_incarnation));
+                (error.tenant_incarnation, true)
+            }
+            Err(error) => return Err(error),
+        });
+    }
+    let (last_incarnation, _) = incarnations.iter().copied().max().unwrap_or_default();
+    let Some(deleted_incarnation) = deleted_incarnation else {
+        return Ok(last_incarnation);
+    };
+    let mut parts = route.broadcast(&Operation::DeleteTenant(DeleteTenant {
+        remainder: None,
+        prevents_revival: true,
+        max_incarnation: Some(deleted_incarnation),
+    }));
+    // A shard that had the mark of an earlier incarnation may have been created since it was read.
+    let mut states = incarnations.into_iter();
+    parts.retain(|_| states.next() < Some((deleted_incarnation, true)));
+    let writer = Writer {
+        route,
+        caller_write_id: None,
+        node_id: None,
+    };
+    for (_, result) in writer.write_parts(&parts).await {
+        match result {
+            // Nothing of the caller's own write has been sent.
+            Err(error) if error.code() != ErrorCode::NotFound => {
+                return Err(convert_to_refusal(error));
+            }
+            _ => {}
+        }
+    }
+    Ok(last_incarnation.max(deleted_incarnation.saturating_add(1)))
+}
+
+impl Writer<'_> {
+    /// Returns the creation to send to each shard of a split tenant.
+    pub(crate) async fn prepare_creation(&self) -> Result<Operation> {
+        Ok(Operation::CreateTenant(CreateTenant {
+            incarnation: Some(finish_deletion(self.route).await?),
+        }))
+    }
+
+    /// Must precede the end of explicit tenants, which clears every mark.
+    pub(crate) async fn finish_all_deletions(&self) -> Result<()> {
+        let Route {
+            topology,
+            collection,
+            deadline,
+            ..
+        } = self.route;
+        if !self.has_cluster_version_5() || collection.get_shard_count() == 1 {
+            return Ok(());
+        }
+        let parts = describe_all_tenants(self.route, Describe { list_tenants: true }).await?;
+        let explicit_parts = parts.into_iter().filter(|part| part.has_explicit_tenants);
+        for placement in explicit_parts.flat_map(|part| part.placements) {
+            let Some(layout) = placement
+                .layout
+                .filter(|layout| layout.shard_indexes.len() > 1)
+            else {
+                continue;
+            };
+            let route = Route::new(topology, collection.clone(), &placement.tenant, *deadline);
+            match finish_deletion(&route.with_layout(layout)).await {
+                // Only a tenant that is deleted on all its shards or on none can move.
+                Err(error) if error.code() == ErrorCode::StaleLayout => {}
+                result => _ = result?,
+            }
+        }
+        Ok(())
+    }
+}
