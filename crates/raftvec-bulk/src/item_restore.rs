@@ -113,8 +113,7 @@ pub async fn restore_items(
             .with_context(|| format!("collection {name:?} does not exist"))
     };
     let selection = options.only.as_deref().map(|path| {
-        ItemSelection::read(path, &tenant, options.undelete)
-            .with_context(|| format!("--only {path:?}"))
+        ItemSelection::read(path, &tenant, options).with_context(|| format!("--only {path:?}"))
     });
     let restore = ItemRestore {
         source,

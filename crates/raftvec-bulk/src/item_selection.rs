@@ -8,19 +8,20 @@ use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use raftvec_api::{Item, ItemId};
 
+use crate::ItemRestoreOptions;
 use crate::json_lines::JsonLinesReader;
 
 const READ_ROW_COUNT: usize = 2_048;
 
 pub(crate) struct ItemSelection {
-    /// The version of each listed id, which is 0 for a deleted item.
-    versions: HashMap<Option<ItemId>, u64>,
-    /// With `should_undelete`: the marker of the listed deleted items, if there are any.
+    /// The version of each listed id, which is 0 for a deleted item. A bare id has none.
+    versions: HashMap<Option<ItemId>, Option<u64>>,
+    /// With `--undelete`: the marker of the listed deleted items, if there are any.
     pub marker_id: Option<u64>,
 }
 
 impl ItemSelection {
-    pub fn read(path: &Path, tenant: &str, should_undelete: bool) -> Result<Self> {
+    pub fn read(path: &Path, tenant: &str, options: &ItemRestoreOptions) -> Result<Self> {
         let mut reader = JsonLinesReader::new(File::open(path)?, &ProgressBar::hidden())?;
         let mut selection = Self {
             versions: HashMap::new(),
@@ -38,13 +39,18 @@ impl ItemSelection {
                     "{position}: field tenant is {:?}, but --tenant is {tenant:?}",
                     row.tenant
                 );
-                if should_undelete && row.item.version == 0 {
-                    ensure!(
-                        row.marker_id != 0,
-                        "{position}: field marker is missing, so a later deletion of the item would \
-                         go unnoticed; at cluster version 4, make a list from this file with --only \
-                         and --list, and review it"
-                    );
+                let is_bare = row.item.version == 0 && row.marker_id == 0;
+                ensure!(
+                    !is_bare || !options.undelete && !options.overwrite,
+                    "{position}: field {} is missing, so a later change of the item would go \
+                     unnoticed; make a list from this file with --only and --list, and review it",
+                    if options.undelete {
+                        "marker"
+                    } else {
+                        "version"
+                    }
+                );
+                if options.undelete && row.item.version == 0 {
                     let marker_id = *selection.marker_id.get_or_insert(row.marker_id);
                     ensure!(
                         row.marker_id == marker_id,
@@ -53,13 +59,14 @@ impl ItemSelection {
                         row.marker_id
                     );
                 }
-                selection.versions.insert(row.item.id, row.item.version);
+                (selection.versions).insert(row.item.id, (!is_bare).then_some(row.item.version));
             }
         }
     }
 
-    /// Returns whether the list has the id and the version of `item`.
+    /// Returns whether the list has the id of `item`, and no other version.
     pub fn contains_item(&self, item: &Item) -> bool {
-        self.versions.get(&item.id) == Some(&item.version)
+        (self.versions.get(&item.id))
+            .is_some_and(|listed| listed.is_none_or(|version| version == item.version))
     }
 }

@@ -345,3 +345,38 @@ async fn undelete_refuses_a_list_after_a_delete_by_filter() -> Result<()> {
     assert_eq!(read_payloads(&tenant).await?, payloads);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_of_ids_lists_changed_items_and_is_refused_for_overwriting() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    tenant.upsert(create_items(0..6)).await?;
+    let mut expected = read_payloads(&tenant).await?;
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection before").await?;
+    for id in [1, 2] {
+        edit_item(&tenant, id, r#"{"edit":1}"#).await?;
+    }
+    expected[2] = r#"{"edit":1}"#.into();
+    tenant.delete(vec![3.into()]).await?;
+    let [ids, list] =
+        ["ids", "list"].map(|name| fixture.directory.path().join(name).display().to_string());
+    fs::write(&ids, "{\"id\": 1}\n{\"id\": 3}\n")?;
+    let run_restore = async |options: String| {
+        let command = format!("restore-items passages --from before --tenant acme {options}");
+        fixture.run_client_command(&command).await
+    };
+    let error = run_restore(format!("--only {ids} --overwrite"))
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("line 1: field version is missing"),
+        "{error}"
+    );
+    run_restore(format!("--only {ids} --list {list}")).await?;
+    run_restore(format!("--only {list} --overwrite --undelete")).await?;
+    assert_eq!(read_payloads(&tenant).await?, expected);
+    Ok(())
+}
