@@ -15,8 +15,8 @@ use raftvec_snapshot::{Manifest, SnapshotFile};
 use raftvec_store::ShardMetadata;
 
 use crate::bucket::{Predecessor, count_parts};
-use crate::capture::{ShardFailure, ShardResult, capture_shards, name_shard};
-use crate::record::{BackupKind, BackupRecord, ShardFile, format_record_name};
+use crate::capture::{Clock, ShardFailure, ShardResult, capture_shards, name_shard};
+use crate::record::{BackupKind, BackupOrigin, BackupRecord, ShardFile, format_record_name};
 use crate::replica::{PinnedSnapshot, RemoteReplica};
 use crate::source_selector::SourceSelector;
 use crate::verification::{VerificationSchedule, VerifiedPoint};
@@ -69,6 +69,7 @@ pub async fn create_backup(
     let backup = Backup {
         store,
         progress,
+        clock: None,
         predecessor: None,
         previous_point: None,
         verified_files: Mutex::default(),
@@ -92,9 +93,12 @@ pub async fn create_backup(
             .find_collection(&collection.uuid, shard_count)
             .await?;
     };
+    let origin = BackupOrigin {
+        cluster_id: topology.cluster_id.clone(),
+    };
     let record = BackupRecord {
         collection_uuid: collection.uuid.clone(),
-        spec: spec.encode_to_vec(),
+        spec: [spec.encode_to_vec(), origin.encode_to_vec()].concat(),
         manifests,
         kind: BackupKind::Manual,
     };
@@ -114,6 +118,8 @@ pub async fn create_backup(
 pub(crate) struct Backup<'a> {
     pub store: &'a BackupStore,
     pub progress: &'a ProgressBar,
+    /// Dates a recovery point.
+    pub clock: Option<&'a Clock<'a>>,
     /// Its files are assumed to exist.
     pub predecessor: Option<&'a Predecessor>,
     /// Only the due parts of its files are verified.
@@ -128,7 +134,7 @@ pub(crate) struct Backup<'a> {
 /// The snapshots of all shards, whose files are stored.
 pub(crate) struct CopiedState {
     pub manifests: Vec<Manifest>,
-    /// Just after the instant of the snapshots.
+    /// The time that [`capture_shards`] has returned.
     pub time: Timestamp,
     pub source_node_ids: Vec<u64>,
 }
@@ -172,7 +178,7 @@ impl Backup<'_> {
         sources: &[&RemoteReplica],
         replicas: &[&RemoteReplica],
     ) -> ShardResult<CopiedState> {
-        let (snapshots, time) = capture_shards(sources, replicas).await?;
+        let (snapshots, time) = capture_shards(sources, replicas, self.clock).await?;
         let sizes = snapshots
             .iter()
             .map(|snapshot| snapshot.manifest.get_total_bytes());

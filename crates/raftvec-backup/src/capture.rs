@@ -33,11 +33,18 @@ pub(crate) fn name_shard<T>(shard_index: usize, result: Result<T>) -> ShardResul
     result.map_err(|error| ShardFailure { shard_index, error })
 }
 
-/// Returns a snapshot from each of `sources`, which has one replica of each shard, and a time just
-/// after their instant. `replicas` has every replica, since any may lead its shard.
+/// Returns the current time.
+pub(crate) type Clock<'a> = dyn Fn() -> Result<Timestamp> + 'a;
+
+/// Returns a snapshot from each of `sources`, which has one replica of each shard. `replicas` has
+/// every replica, since any may lead its shard.
+///
+/// With `clock`, the returned time is a whole millisecond at which the shards had those states, so
+/// it is both a lower and an upper bound (journal 3405). Otherwise it is just after their instant.
 pub(crate) async fn capture_shards(
     sources: &[&RemoteReplica],
     replicas: &[&RemoteReplica],
+    clock: Option<&Clock<'_>>,
 ) -> ShardResult<(Vec<PinnedSnapshot>, Timestamp)> {
     let mut calls = Vec::new();
     // Concurrent backups reserve in the same order, so they cannot deadlock.
@@ -54,8 +61,7 @@ pub(crate) async fn capture_shards(
         }
         return Ok((snapshots, Timestamp::now()));
     }
-    capture_one_instant(&mut calls, replicas).await?;
-    let time = Timestamp::now();
+    let time = capture_one_instant(&mut calls, replicas, clock).await?;
     let saves = calls.into_iter().enumerate();
     let saves = saves.map(async |(index, call)| name_shard(index, call.save_capture().await));
     Ok((try_join_all(saves).await?, time))
@@ -64,25 +70,27 @@ pub(crate) async fn capture_shards(
 async fn capture_one_instant(
     calls: &mut [CaptureCall],
     replicas: &[&RemoteReplica],
-) -> ShardResult<()> {
+    clock: Option<&Clock<'_>>,
+) -> ShardResult<Timestamp> {
     let mut pause_count = 0;
     loop {
         // Before the pause, this lets the replicas catch up and finds those that cannot.
-        let mut log_indexes = run_round(calls).await?;
-        if calls.len() == 1 {
-            return Ok(());
+        let log_indexes = run_round(calls).await?;
+        if calls.len() == 1 && clock.is_none() {
+            return Ok(Timestamp::now());
         }
         let pause_writes = async {
             let _pauses = join_all(replicas.iter().map(|replica| replica.pause_writes())).await;
             std::future::pending().await
         };
-        let changed_shard_index = tokio::select! {
+        let outcome = tokio::select! {
             biased;
             never = pause_writes => never,
-            result = repeat_rounds(calls, &mut log_indexes) => result?,
+            result = repeat_rounds(calls, log_indexes, clock) => result?,
         };
-        let Some(shard_index) = changed_shard_index else {
-            return Ok(());
+        let shard_index = match outcome {
+            RoundsOutcome::Unchanged(time) => return Ok(time),
+            RoundsOutcome::Changed { shard_index } => shard_index,
         };
         pause_count += 1;
         if pause_count == MAX_PAUSE_COUNT {
@@ -93,18 +101,33 @@ async fn capture_one_instant(
     }
 }
 
-/// Runs rounds until one repeats `log_indexes`. After the timeout, returns a shard that changed.
+enum RoundsOutcome {
+    Unchanged(Timestamp),
+    Changed { shard_index: usize },
+}
+
+/// Runs rounds until one repeats `log_indexes`, or a shard changes after the timeout. With `clock`,
+/// a millisecond must begin between the first round that had those indexes and the last.
 async fn repeat_rounds(
     calls: &mut [CaptureCall],
-    log_indexes: &mut Vec<u64>,
-) -> ShardResult<Option<usize>> {
+    mut log_indexes: Vec<u64>,
+    clock: Option<&Clock<'_>>,
+) -> ShardResult<RoundsOutcome> {
     let start = Instant::now();
+    let mut unchanged_since = start;
     loop {
-        let previous_indexes = std::mem::replace(log_indexes, run_round(calls).await?);
-        let mut pairs = previous_indexes.iter().zip(&*log_indexes);
-        let changed_shard_index = pairs.position(|(previous, current)| previous != current);
-        if changed_shard_index.is_none() || start.elapsed() > PAUSE_TIMEOUT {
-            return Ok(changed_shard_index);
+        let unchanged_duration = unchanged_since.elapsed();
+        let time = name_shard(0, clock.map_or(Ok(Timestamp::now()), |get_time| get_time()))?;
+        let fraction = Duration::from_nanos(time.subsec_nanosecond() as u64 % 1_000_000);
+        let previous_indexes = std::mem::replace(&mut log_indexes, run_round(calls).await?);
+        let mut pairs = previous_indexes.iter().zip(&log_indexes);
+        match pairs.position(|(previous, current)| previous != current) {
+            None if clock.is_some() && unchanged_duration < fraction => {}
+            None => return Ok(RoundsOutcome::Unchanged(time - fraction)),
+            Some(shard_index) if start.elapsed() > PAUSE_TIMEOUT => {
+                return Ok(RoundsOutcome::Changed { shard_index });
+            }
+            Some(_) => unchanged_since = Instant::now(),
         }
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! A point is an incremental backup whose id is the time of its instant (journal 2021).
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use parking_lot::Mutex;
 use prost::Message;
 use raftvec_api::{BackupPolicy, Collection};
@@ -15,22 +16,25 @@ use tokio::time::Instant;
 
 use crate::backup::Backup;
 use crate::bucket::Predecessor;
+use crate::clock::CLOCK_TOLERANCE;
 use crate::record::{
     BackupKind, BackupRecord, find_backup_id, format_record_name, is_backup_id, parse_backup_id,
 };
 use crate::retention::FileIndex;
 use crate::verification::VerifiedPoint;
-use crate::{BackupReport, BackupStore, ClusterConnection};
+use crate::{BackupReport, BackupStore, ClusterClock, ClusterConnection};
 
 /// After this long the existence of all files is checked again, so that an object that another
 /// program has removed is replaced.
 const CHECK_INTERVAL: Duration = Duration::from_mins(10);
-/// Added to a point's instant, because its id is rounded down and must not precede the instant.
-const ID_RESOLUTION: SignedDuration = SignedDuration::from_millis(1);
+/// A restore under a collection's name follows its deletion, so its last point stays this long after
+/// that, or for the retention if that is shorter.
+const DELETION_GRACE_PERIOD: Duration = Duration::from_hours(1);
 
 /// Adds the recovery points of one policy.
 pub struct PointWriter {
-    connection: ClusterConnection,
+    connection: Arc<ClusterConnection>,
+    clock: Arc<ClusterClock>,
     store: BackupStore,
     policy: BackupPolicy,
     newest_id: Option<String>,
@@ -41,9 +45,15 @@ pub struct PointWriter {
 
 impl PointWriter {
     /// Sends no request.
-    pub fn new(connection: ClusterConnection, store: BackupStore, policy: BackupPolicy) -> Self {
+    pub fn new(
+        connection: Arc<ClusterConnection>,
+        clock: Arc<ClusterClock>,
+        store: BackupStore,
+        policy: BackupPolicy,
+    ) -> Self {
         Self {
             connection,
+            clock,
             store,
             policy,
             newest_id: None,
@@ -67,10 +77,14 @@ impl PointWriter {
         } else {
             self.acquire_prefix().await?;
         }
+        let get_time = || self.clock.get_time(self.store.storage.get_clock_sample());
+        // So does this, while the newest point is dated in the future.
+        (self.store).create_backup_id(get_time()?, self.newest_id.as_deref())?;
         let previous_point = self.load_previous_point(predecessor.as_ref()).await?;
         let backup = Backup {
             store: &self.store,
             progress: &ProgressBar::hidden(),
+            clock: Some(&get_time),
             predecessor: predecessor.as_ref(),
             previous_point: previous_point.as_ref(),
             verified_files: Mutex::default(),
@@ -90,10 +104,9 @@ impl PointWriter {
         };
         let copied_bytes = backup.copied_bytes.into_inner();
         self.source_node_ids = state.source_node_ids;
-        let time = state.time + ID_RESOLUTION;
         let id = self
             .store
-            .create_backup_id(time, self.newest_id.as_deref())?;
+            .create_backup_id(state.time, self.newest_id.as_deref())?;
         let record = BackupRecord {
             collection_uuid: collection.uuid,
             spec: collection.spec.unwrap_or_default().encode_to_vec(),
@@ -135,7 +148,6 @@ impl PointWriter {
             Some(predecessor) => Some(predecessor.files.clone()),
             None => (self.store.read_intact_record(id).await?).map(|record| record.list_files()),
         };
-        let time = time - ID_RESOLUTION;
         Ok(files.map(|files| VerifiedPoint { files, time }))
     }
 
@@ -152,7 +164,10 @@ impl PointWriter {
 /// Removes the expired points of one policy.
 pub struct PointExpiry {
     store: BackupStore,
+    clock: Arc<ClusterClock>,
     policy: BackupPolicy,
+    /// When this process learned that the collection is deleted.
+    deletion_instant: Option<Instant>,
     index: FileIndex,
 }
 
@@ -166,33 +181,53 @@ pub struct Expiry {
 
 impl PointExpiry {
     /// Sends no request.
-    pub fn new(store: BackupStore, policy: BackupPolicy) -> Self {
-        let index = FileIndex::default();
+    pub fn new(
+        store: BackupStore,
+        clock: Arc<ClusterClock>,
+        policy: BackupPolicy,
+        is_collection_deleted: bool,
+    ) -> Self {
         Self {
             store,
+            clock,
             policy,
-            index,
+            deletion_instant: is_collection_deleted.then(Instant::now),
+            index: FileIndex::default(),
         }
     }
 
-    /// Removes the points that are older than the retention, and their files. The newest point
-    /// remains unless `is_collection_deleted`. After the last point, the prefix is released.
-    pub async fn remove_expired_points(&mut self, is_collection_deleted: bool) -> Result<Expiry> {
-        let (store, now) = (&self.store, Timestamp::now());
+    /// Removes the points that are older than the retention and not being restored, and their files.
+    /// The newest remains while the collection exists. After the last point, the prefix is released.
+    ///
+    /// `confirm_policy` must fail unless a majority of the catalog has this policy during the call. It
+    /// returns the `backup_id` of each unfinished restore.
+    pub async fn remove_expired_points(
+        &mut self,
+        confirm_policy: impl AsyncFn() -> Result<Vec<String>>,
+    ) -> Result<Expiry> {
+        let (store, is_collection_deleted) = (&self.store, self.deletion_instant.is_some());
+        let confirm_removal = async || {
+            let names = confirm_policy().await?;
+            let ids = names.iter().filter_map(|name| find_backup_id(name));
+            Ok(ids.map(str::to_owned).collect())
+        };
+        // A former policy must not reserve the prefix again either.
+        confirm_policy().await?;
         store.prepare_policy(&self.policy).await?;
         let ids = store.list_backup_ids().await?;
-        let limit = now - Duration::from_secs(self.policy.retention_s);
+        let retention = Duration::from_secs(self.policy.retention_s);
+        let limit = self.get_earliest_time()? - retention;
         let expired_count = ids.partition_point(|id| parse_backup_id(id) < Some(limit));
-        let max_count = ids
-            .len()
-            .saturating_sub(usize::from(!is_collection_deleted));
-        store
-            .remove_records(&ids[..expired_count.min(max_count)])
-            .await?;
+        let keeps_newest = (self.deletion_instant)
+            .is_none_or(|instant| instant.elapsed() < retention.min(DELETION_GRACE_PERIOD));
+        let max_count = ids.len().saturating_sub(keeps_newest.into());
+        let expired_ids = &ids[..expired_count.min(max_count)];
+        let spared_ids = store.remove_records(expired_ids, confirm_removal).await?;
         // Without a record, the files are those of the first point, which is still being uploaded.
         if is_collection_deleted || !ids.is_empty() {
+            confirm_policy().await?;
             ensure!(
-                store.remove_unused_files(&mut self.index).await?,
+                (store.remove_unused_files(&mut self.index, &spared_ids)).await?,
                 "the claim of an unfinished recovery point keeps expired files, for at most 15 minutes"
             );
         }
@@ -208,11 +243,20 @@ impl PointExpiry {
         let oldest_time = times.map(Option::unwrap_or_default).min();
         let has_points = oldest_time.is_some();
         if is_collection_deleted && !has_points {
+            confirm_policy().await?;
             store.storage.release_location().await?;
         }
         Ok(Expiry {
             has_points,
             oldest_time: oldest_time.unwrap_or(start_time),
         })
+    }
+
+    /// A late removal loses nothing, so the bucket's clock can delay one by itself.
+    fn get_earliest_time(&self) -> Result<Timestamp> {
+        let bucket_clock = self.store.storage.get_clock_sample();
+        let time = self.clock.get_time(bucket_clock)?;
+        let bucket_time = bucket_clock.map(|clock| clock.extrapolate_time(Instant::now().into()));
+        Ok(bucket_time.map_or(time, |bucket_time| time.min(bucket_time + CLOCK_TOLERANCE)))
     }
 }

@@ -7,6 +7,7 @@
 mod backup;
 mod bucket;
 mod capture;
+mod clock;
 mod continuous;
 mod deleted_tenants;
 mod directory;
@@ -25,11 +26,13 @@ mod verification;
 
 pub use backup::{BackupReport, create_backup};
 pub use bucket::{Bucket, BucketUrl, TRANSFER_MEMORY_BYTES};
+pub use clock::{ClockSample, ClusterClock};
 pub use continuous::{Expiry, PointExpiry, PointWriter};
 pub use deleted_tenants::DeletedTenantOptions;
 pub use record::ShardFile;
 pub use replica::ClusterConnection;
 pub use restore::{BackupSelector, RestoreOptions, RestoreReport, restore_backup};
+pub use retention::SparedBackups;
 pub use store::BackupStore;
 
 /// Files of one shard that are copied at a time.

@@ -24,7 +24,7 @@ pub(crate) enum BackupKind {
     /// The shards were captured at one instant after the time in the id.
     #[default]
     Manual = 2,
-    /// A recovery point. The shards were captured at one instant just before the time in the id.
+    /// A recovery point. The shards were captured at the time in the id, or by release 0.4.0 just before it.
     Continuous = 3,
 }
 
@@ -39,7 +39,7 @@ impl BackupKind {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BackupRecord {
     pub collection_uuid: String,
-    /// An encoded [`CollectionSpec`].
+    /// An encoded [`CollectionSpec`], which a [`BackupOrigin`] may follow.
     pub spec: Vec<u8>,
     /// In shard index order.
     pub manifests: Vec<Manifest>,
@@ -47,7 +47,26 @@ pub(crate) struct BackupRecord {
     pub kind: BackupKind,
 }
 
+/// Its fields are reserved in [`CollectionSpec`], so that release 0.4.0 skips them.
+#[derive(Message)]
+pub(crate) struct BackupOrigin {
+    #[prost(string, tag = "85")]
+    pub cluster_id: String,
+}
+
 impl BackupRecord {
+    /// Returns `None` for a recovery point, and for a backup of a release before 0.5.0.
+    pub fn get_cluster_id(&self) -> Option<String> {
+        let origin = BackupOrigin::decode(&*self.spec).ok()?;
+        Some(origin.cluster_id).filter(|id| !id.is_empty())
+    }
+
+    /// Returns whether one cluster is known to have made both backups.
+    pub fn has_same_cluster(&self, other: &Self) -> bool {
+        self.collection_uuid == other.collection_uuid
+            || (self.get_cluster_id()).is_some_and(|id| Some(id) == other.get_cluster_id())
+    }
+
     /// Returns a name that no backup of another state has. An operator's label can be reused.
     pub fn qualify_name(&self, name: &str) -> String {
         if is_backup_id(name) {

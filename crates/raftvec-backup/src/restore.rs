@@ -4,6 +4,7 @@
 //! catalog hides the collection until every replica of every shard serves.
 
 use std::collections::{BTreeMap, HashSet};
+use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -11,14 +12,15 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use raftvec_api::{
-    Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot, check_cluster_version,
+    Collection, CollectionSpec, Error, ErrorCode, ShardRepair, ShardSnapshot, Topology,
+    check_cluster_version,
 };
 use raftvec_snapshot::{FileRef, Manifest, SnapshotFile};
 use raftvec_store::{ShardMetadata, plan_repairs};
 
 use crate::deleted_tenants::{DeletedTenantOptions, SelectedBackup};
 use crate::messages::{encode_file_id, encode_snapshot};
-use crate::record::BackupRecord;
+use crate::record::{BackupRecord, is_backup_id};
 use crate::replica::{Damage, RemoteReplica};
 use crate::restore_memory::RestoreMemory;
 use crate::storage::SnapshotFiles;
@@ -76,17 +78,76 @@ pub async fn restore_backup(
     options: RestoreOptions,
     progress: &ProgressBar,
 ) -> Result<RestoreReport> {
-    let backup_id = match options.backup {
-        BackupSelector::Newest => store.find_newest_id().await?,
-        BackupSelector::Name(name) => name,
-        BackupSelector::Time(time) => store.find_point(time).await?,
+    let topology = connection.client.refresh_topology().await?;
+    store.check_cluster_version(topology.get_cluster_version())?;
+    let backup_id = match &options.backup {
+        BackupSelector::Newest => store.find_newest_id(&topology.cluster_id).await?,
+        BackupSelector::Name(name) => name.clone(),
+        BackupSelector::Time(time) => store.find_point(*time).await?,
     };
+    let original_name = store.read_record(&backup_id).await?.decode_spec()?.name;
+    let name = options.collection.as_ref().unwrap_or(&original_name);
+    let target = format!("{}/{name}", topology.cluster_id);
+    let claim = match is_backup_id(&backup_id) {
+        true => store.storage.claim_backup(&backup_id, &target).await,
+        // Nothing removes a renamed backup.
+        false => Ok(None),
+    };
+    let claim = claim.unwrap_or_else(|error| {
+        progress.suspend(|| {
+            eprintln!(
+                "warning: cannot claim backup {backup_id}, so --keep or another cluster's expiry can remove it \
+                 during the restore; a copy of {backup_id}.backup under another name prevents that: {error:#}"
+            );
+        });
+        None
+    });
+    let restore = restore_record(connection, store, options, backup_id, &topology, progress);
+    let Some(claim) = claim else {
+        return restore.await;
+    };
+    let result = tokio::select! {
+        result = restore => result,
+        () = claim.renew_periodically() => unreachable!("the renewal does not end"),
+    };
+    // An unfinished restore keeps its claim, also if a later run is refused.
+    if (result.as_ref().err()).is_none_or(|error| claim.is_new && !error.is::<UnfinishedRestore>())
+    {
+        claim.release().await;
+    }
+    result
+}
+
+/// The context of an error that follows the creation of the collection.
+#[derive(Debug)]
+struct UnfinishedRestore {
+    backup_id: String,
+    collection: String,
+}
+
+impl fmt::Display for UnfinishedRestore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the restore is unfinished; repeat it with --backup-id {} to resume, or delete collection {:?}",
+            self.backup_id, self.collection
+        )
+    }
+}
+
+async fn restore_record(
+    connection: &ClusterConnection,
+    store: &BackupStore,
+    options: RestoreOptions,
+    backup_id: String,
+    topology: &Topology,
+    progress: &ProgressBar,
+) -> Result<RestoreReport> {
+    // A removal may have preceded the claim.
     let record = store.read_record(&backup_id).await?;
     let mut source = record.decode_spec()?;
     let metadata = store.load_metadata(&record.manifests).await?;
     check_all_shards_present(&backup_id, &metadata)?;
-    let topology = connection.client.refresh_topology().await?;
-    store.check_cluster_version(topology.get_cluster_version())?;
     for shard in &metadata {
         shard.recover_storage_options(&mut source);
         check_cluster_version(
@@ -109,7 +170,7 @@ pub async fn restore_backup(
     };
     let omitted_tenants = (options
         .deleted_tenants
-        .select_omitted_tenants(connection, store, backup, &topology))
+        .select_omitted_tenants(connection, store, backup, topology))
     .await?;
     let mut repairs = plan_repairs(&source, metadata, record.is_point_in_time());
     for repair in &mut repairs {
@@ -141,11 +202,9 @@ pub async fn restore_backup(
         },
         skipped_file_count: AtomicU64::new(0),
     };
-    restore.restore_shards().await.with_context(|| {
-        format!(
-            "the restore is unfinished; repeat it with --backup-id {backup_id} to resume, or delete collection {:?}",
-            spec.name
-        )
+    (restore.restore_shards().await).with_context(|| UnfinishedRestore {
+        backup_id: backup_id.clone(),
+        collection: spec.name.clone(),
     })?;
     Ok(RestoreReport {
         backup_id,

@@ -3,46 +3,108 @@
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use jiff::Timestamp;
+use raftvec_resources::{Reservation, get_memory_budget};
 
 use crate::BackupStore;
-use crate::record::{ShardFile, format_record_name, parse_backup_id};
+use crate::record::{BackupRecord, ShardFile, format_record_name, parse_backup_id};
+
+/// The keys of one `DeleteObjects` request.
+pub(crate) const REMOVAL_BATCH_SIZE: usize = 1_000;
+
+/// The ids of the backups that [`BackupStore::remove_old_backups`] has neither counted nor removed.
+#[derive(Debug, Default)]
+pub struct SparedBackups {
+    /// Their files are unknown, so no data file is removed until enough newer backups exist.
+    pub damaged_ids: Vec<String>,
+    /// Another cluster may have made them.
+    pub foreign_ids: Vec<String>,
+    /// A restore has claimed them.
+    pub restored_ids: Vec<String>,
+}
 
 impl BackupStore {
-    /// Removes all but the newest `kept_count` backups, and the files that no backup lists.
-    ///
-    /// A damaged record does not count. Its files are unknown, so no data file is removed until
-    /// `kept_count` newer backups exist. Returns the ids of the damaged records that remain.
-    pub async fn remove_old_backups(&self, kept_count: NonZeroUsize) -> Result<Vec<String>> {
-        let mut old_ids = self.list_backup_ids().await?;
-        let (mut index, mut damaged_ids) = (FileIndex::default(), Vec::new());
-        while index.record_times.len() < kept_count.get()
-            && let Some(id) = old_ids.pop()
-        {
-            if !index.add_record(self, &id).await? {
-                damaged_ids.push(id);
+    /// Removes all but the newest `kept_count` backups of the cluster that made the backup `own_id`,
+    /// and the files that no backup lists.
+    pub async fn remove_old_backups(
+        &self,
+        own_id: &str,
+        kept_count: NonZeroUsize,
+    ) -> Result<SparedBackups> {
+        let own_record = self.read_record(own_id).await?;
+        let (mut index, mut spared) = (FileIndex::default(), SparedBackups::default());
+        let (mut own_count, mut old_ids) = (0, Vec::new());
+        for id in self.list_backup_ids().await?.into_iter().rev() {
+            match self.read_intact_record(&id).await? {
+                Some(record) if !record.has_same_cluster(&own_record) => {
+                    index.add_record(&id, &record)?;
+                    spared.foreign_ids.push(id);
+                }
+                _ if own_count == kept_count.get() => old_ids.push(id),
+                Some(record) => {
+                    index.add_record(&id, &record)?;
+                    own_count += 1;
+                }
+                None => spared.damaged_ids.push(id),
             }
         }
         // An unreadable one must stop the removal before it has begun.
         (self.read_renamed_records(&self.list_record_names().await?)).await?;
-        self.remove_records(&old_ids).await?;
-        if damaged_ids.is_empty() {
-            self.remove_unused_files(&mut index).await?;
+        old_ids.reverse();
+        spared.restored_ids = (self.remove_records(&old_ids, async || Ok(Vec::new()))).await?;
+        if spared.damaged_ids.is_empty() {
+            (self.remove_unused_files(&mut index, &spared.restored_ids)).await?;
         }
-        Ok(damaged_ids)
+        Ok(spared)
     }
 
-    pub(crate) async fn remove_records(&self, ids: &[String]) -> Result<()> {
-        let names = ids.iter().map(|id| format_record_name(id));
-        self.storage.remove_records(names).await
+    /// Removes the records `ids`, and returns those that remain because a restore uses them.
+    ///
+    /// `confirm_removal` precedes each request. It fails if the removal is no longer permitted, and
+    /// otherwise lists the restored ids that the storage may not know.
+    pub(crate) async fn remove_records(
+        &self,
+        ids: &[String],
+        confirm_removal: impl AsyncFn() -> Result<Vec<String>>,
+    ) -> Result<Vec<String>> {
+        let mut spared_ids = Vec::new();
+        for batch in ids.chunks(REMOVAL_BATCH_SIZE) {
+            let mut restored_ids = self.storage.list_restored_ids().await?;
+            restored_ids.extend(confirm_removal().await?);
+            let mut batch = batch.to_vec();
+            spared_ids.extend(batch.extract_if(.., |id| restored_ids.contains(id)));
+            let names = batch.iter().map(|id| format_record_name(id));
+            self.storage.remove_records(names).await?;
+        }
+        Ok(spared_ids)
     }
 
-    /// Returns false if an unfinished backup has kept an unused file.
-    pub(crate) async fn remove_unused_files(&self, index: &mut FileIndex) -> Result<bool> {
-        let list_used_files = async || index.list_used_files(self).await;
+    /// `spared_ids` is the result of [`Self::remove_records`]. Returns false if an unfinished backup
+    /// has kept an unused file.
+    pub(crate) async fn remove_unused_files(
+        &self,
+        index: &mut FileIndex,
+        spared_ids: &[String],
+    ) -> Result<bool> {
+        let list_used_files = async || index.list_used_files(self, spared_ids).await;
         self.storage.remove_unused_files(list_used_files).await
     }
+}
+
+/// Reserves what a hash table of files allocates when it grows to `entry_count` entries. The budget
+/// measures the table afterwards, so the result can be dropped once the entries are inserted.
+pub(crate) fn reserve_file_table(
+    entry_count: usize,
+    capacity: usize,
+) -> Result<Reservation<'static>> {
+    let slot_count = match entry_count > capacity {
+        true => (entry_count * 8 / 7).next_power_of_two(),
+        false => 0,
+    };
+    let byte_count = slot_count * (size_of::<(ShardFile, Timestamp)>() + 1);
+    let reservation = get_memory_budget().reserve_response(byte_count as u64);
+    reservation.map_err(|refusal| anyhow!("the names of {entry_count} files do not fit; add memory, or shorten the retention: {refusal}"))
 }
 
 /// Remembers the newest record that lists each file, so that each record is read once.
@@ -53,40 +115,52 @@ pub(crate) struct FileIndex {
 }
 
 impl FileIndex {
-    /// Returns false if the record is damaged.
-    async fn add_record(&mut self, store: &BackupStore, id: &str) -> Result<bool> {
-        let Some(time) = parse_backup_id(id).filter(|time| !self.record_times.contains(time))
-        else {
-            return Ok(true);
-        };
-        let Some(record) = store.read_intact_record(id).await? else {
-            return Ok(false);
-        };
-        for file in record.list_files() {
+    fn add_record(&mut self, id: &str, record: &BackupRecord) -> Result<()> {
+        let time = parse_backup_id(id).with_context(|| format!("{id:?} is no backup id"))?;
+        let (files, table) = (record.list_files(), &mut self.last_use_times);
+        let _reservation = reserve_file_table(table.len() + files.len(), table.capacity())?;
+        for file in files {
             raftvec_priority::yield_if_due();
-            let last_use_time = self.last_use_times.entry(file).or_insert(time);
+            let last_use_time = table.entry(file).or_insert(time);
             *last_use_time = time.max(*last_use_time);
         }
         self.record_times.insert(time);
-        Ok(true)
+        Ok(())
     }
 
-    /// Lists at least the files of all current records.
-    async fn list_used_files(&mut self, store: &BackupStore) -> Result<HashSet<ShardFile>> {
+    /// Lists at least the files of all current records. `spared_ids` stay out of the index, which
+    /// would otherwise keep the files of the removed records after them.
+    async fn list_used_files(
+        &mut self,
+        store: &BackupStore,
+        spared_ids: &[String],
+    ) -> Result<HashSet<ShardFile>> {
         let names = store.list_record_names().await?;
+        let (mut oldest_time, mut other_records) = (None, Vec::new());
         for name in &names {
-            if !self.add_record(store, name).await? {
-                bail!("backup {name} is damaged, so its files are unknown");
+            let Some(time) = parse_backup_id(name) else {
+                continue;
+            };
+            if spared_ids.contains(name) {
+                other_records.push(store.read_record(name).await?);
+                continue;
+            }
+            oldest_time.get_or_insert(time);
+            if !self.record_times.contains(&time) {
+                let Some(record) = store.read_intact_record(name).await? else {
+                    bail!("backup {name} is damaged, so its files are unknown");
+                };
+                self.add_record(name, &record)?;
             }
         }
-        let oldest_time = names.iter().find_map(|name| parse_backup_id(name));
         let is_current = |time: &Timestamp| oldest_time.is_some_and(|oldest| *time >= oldest);
         self.record_times.retain(is_current);
         self.last_use_times.retain(|_, time| is_current(time));
+        let renamed_records = store.read_renamed_records(&names).await?;
+        other_records.extend(renamed_records.into_iter().map(|(_, record)| record));
+        let _reservation = reserve_file_table(self.last_use_times.len(), 0)?;
         let mut files = HashSet::from_iter(self.last_use_times.keys().copied());
-        for (_, record) in store.read_renamed_records(&names).await? {
-            files.extend(record.list_files());
-        }
+        files.extend(other_records.iter().flat_map(BackupRecord::list_files));
         Ok(files)
     }
 }

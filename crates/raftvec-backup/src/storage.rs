@@ -9,7 +9,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use raftvec_snapshot::{FileRef, Manifest, RECORD_MAGIC, Repository, decode_record, encode_record};
 
-use crate::bucket::{Bucket, Predecessor};
+use crate::bucket::{Bucket, Predecessor, RestoreClaim};
+use crate::clock::ClockSample;
 use crate::directory::Directory;
 use crate::messages::access_repository;
 use crate::record::{BackupRecord, ShardFile};
@@ -44,6 +45,29 @@ impl Storage {
         match self {
             Self::Directory(_) => Ok(()),
             Self::Bucket(bucket) => Ok(bucket.release_prefix().await?),
+        }
+    }
+
+    pub fn get_clock_sample(&self) -> Option<ClockSample> {
+        match self {
+            Self::Directory(_) => None,
+            Self::Bucket(bucket) => bucket.get_clock_sample(),
+        }
+    }
+
+    /// Keeps the backup `id` for its restore as `target`. A directory's lock does that instead.
+    pub async fn claim_backup(&self, id: &str, target: &str) -> Result<Option<RestoreClaim>> {
+        match self {
+            Self::Directory(_) => Ok(None),
+            Self::Bucket(bucket) => Ok(Some(RestoreClaim::create(bucket, id, target).await?)),
+        }
+    }
+
+    /// Lists the ids that [`Self::claim_backup`] keeps.
+    pub async fn list_restored_ids(&self) -> Result<Vec<String>> {
+        match self {
+            Self::Directory(_) => Ok(Vec::new()),
+            Self::Bucket(bucket) => Ok(bucket.list_restored_ids().await?),
         }
     }
 

@@ -3,6 +3,7 @@
 //! A backup exists once its record does, and the record is written after all its files are
 //! durable. A file is removed only after every record that lists it.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -74,6 +75,28 @@ impl BackupStore {
         Ok(names.map(str::to_owned).collect())
     }
 
+    /// Lists the backups whose names have an id, renamed ones included, oldest first.
+    pub(crate) async fn list_dated_names(&self) -> Result<Vec<(Timestamp, String)>> {
+        let mut entries = Vec::new();
+        for name in self.list_record_names().await? {
+            if let Some(time) = find_backup_id(&name).and_then(parse_backup_id)
+                && (is_backup_id(&name)
+                    || self.storage.is_record(&format_record_name(&name)).await?)
+            {
+                entries.push((time, name));
+            }
+        }
+        // A labeled copy precedes its original.
+        entries.sort_by_key(|(time, name)| (*time, is_backup_id(name)));
+        Ok(entries)
+    }
+
+    /// Counts the backups that are older than `age`, and not renamed.
+    pub async fn count_old_backups(&self, age: std::time::Duration) -> Result<usize> {
+        let (ids, limit) = (self.list_backup_ids().await?, Timestamp::now() - age);
+        Ok(ids.partition_point(|id| parse_backup_id(id) < Some(limit)))
+    }
+
     /// Reads those of `names` that an operator has chosen. They are never removed.
     pub(crate) async fn read_renamed_records(
         &self,
@@ -96,9 +119,10 @@ impl BackupStore {
         collection_uuid: &str,
         kind: BackupKind,
     ) -> Result<Option<String>> {
-        let (mut ids, location) = (self.list_backup_ids().await?, &self.storage);
-        for id in ids.iter().rev() {
-            let Some(record) = self.read_intact_record(id).await? else {
+        let (entries, location) = (self.list_dated_names().await?, &self.storage);
+        let mut names = entries.into_iter().rev().map(|(_, name)| name);
+        for record_name in names.clone() {
+            let Some(record) = self.read_intact_record(&record_name).await? else {
                 continue;
             };
             let name = record.decode_spec()?.name;
@@ -122,7 +146,7 @@ impl BackupStore {
         }
         self.acquire_location(new_name, collection_uuid, kind)
             .await?;
-        Ok(ids.pop())
+        Ok(names.find(|name| is_backup_id(name)))
     }
 
     /// Manual backups continue after a restore or a recreation, so their owner has no UUID.
@@ -208,13 +232,12 @@ impl BackupStore {
 
     /// Returns the name of the newest recovery point at or before `time`.
     pub(crate) async fn find_point(&self, time: Timestamp) -> Result<String> {
-        let (ids, location) = (self.list_backup_ids().await?, &self.storage);
-        let (earlier_ids, later_ids) =
-            ids.split_at(ids.partition_point(|id| parse_backup_id(id) <= Some(time)));
-        let Some(id) = earlier_ids.last() else {
-            let oldest = later_ids
-                .first()
-                .map_or("it has none".into(), |id| format!("the oldest is {id}"));
+        let (entries, location) = (self.list_dated_names().await?, &self.storage);
+        let (earlier, later) = entries.split_at(entries.partition_point(|entry| entry.0 <= time));
+        let Some((point_time, id)) = earlier.last() else {
+            let oldest = later.first().map_or("it has none".into(), |(_, id)| {
+                format!("the oldest is {id}")
+            });
             bail!("{location} has no recovery point at or before {time}; {oldest}");
         };
         ensure!(
@@ -223,15 +246,16 @@ impl BackupStore {
              which can have writes from after the times in their ids; select one with --backup-id"
         );
         ensure!(
-            parse_backup_id(id).is_some_and(|start| time.duration_since(start) <= MAX_POINT_AGE),
+            time.duration_since(*point_time) <= MAX_POINT_AGE,
             "the last recovery point before {time} is {id}, over {} s earlier; select it with --backup-id",
             MAX_POINT_AGE.as_secs()
         );
         Ok(id.clone())
     }
 
-    /// Returns the name of the newest backup. It fails if a renamed one cannot be ordered.
-    pub(crate) async fn find_newest_id(&self) -> Result<String> {
+    /// Returns the name of the newest backup. It fails if a renamed one cannot be ordered, or if the
+    /// backup may be of another collection with the same name than the cluster `cluster_id` expects.
+    pub(crate) async fn find_newest_id(&self, cluster_id: &str) -> Result<String> {
         let names = self.list_record_names().await?;
         let renamed_records = self.read_renamed_records(&names).await?;
         let renamed_names = renamed_records.iter().map(|(name, _)| name.clone());
@@ -246,6 +270,30 @@ impl BackupStore {
                 "backup {name:?} may be newer than backup {newest_name:?}; select one with --backup-id"
             );
         }
+        if let Some(newest_cluster_id) = newest_record.get_cluster_id() {
+            let mut cluster_ids = self.list_cluster_ids().await?;
+            let is_foreign =
+                newest_cluster_id != cluster_id && cluster_ids.iter().any(|id| id == cluster_id);
+            // A cluster that has replaced another has only later backups.
+            cluster_ids.dedup();
+            ensure!(
+                !is_foreign
+                    && HashSet::<&String>::from_iter(&cluster_ids).len() == cluster_ids.len(),
+                "several clusters add backups to {}, and the newest, {newest_name}, is of cluster \
+                 {newest_cluster_id}; select one with --backup-id",
+                self.storage
+            );
+        }
         Ok(newest_name)
+    }
+
+    /// Lists the cluster of each backup that names one, oldest first.
+    async fn list_cluster_ids(&self) -> Result<Vec<String>> {
+        let mut cluster_ids = Vec::new();
+        for (_, name) in self.list_dated_names().await? {
+            let record = self.read_intact_record(&name).await?;
+            cluster_ids.extend(record.and_then(|record| record.get_cluster_id()));
+        }
+        Ok(cluster_ids)
     }
 }

@@ -210,11 +210,11 @@ impl Client {
     pub async fn configure_backup(
         &self,
         request: raftvec_api::ConfigureBackupRequest,
-    ) -> Result<()> {
+    ) -> Result<raftvec_api::ConfigureBackupResponse> {
         let response = self.change_cluster(request, |mut admin, request| async move {
             admin.configure_backup(request).await
         });
-        response.await.map(drop)
+        response.await
     }
 
     /// Removes a node that holds no replica.

@@ -91,11 +91,22 @@ pub async fn run_backup(command: BackupCommand) -> Result<()> {
         HumanBytes(report.total_bytes),
         HumanBytes(report.copied_bytes)
     ))?;
-    let damaged_ids = store
-        .remove_old_backups(command.keep.unwrap_or(NonZeroUsize::MAX))
+    let spared = store
+        .remove_old_backups(&report.backup_id, command.keep.unwrap_or(NonZeroUsize::MAX))
         .await
         .context("the backup is complete, but obsolete files were not removed")?;
-    for id in damaged_ids {
+    if command.keep.is_some() && !spared.foreign_ids.is_empty() {
+        eprintln!(
+            "warning: --keep ignores {} backups that another cluster may have made, the newest being {}; give \
+             each cluster its own directory or prefix, or remove their .backup files if that cluster is gone",
+            spared.foreign_ids.len(),
+            spared.foreign_ids[0]
+        );
+    }
+    for id in spared.restored_ids {
+        eprintln!("note: backup {id} remains, because a restore of it is unfinished");
+    }
+    for id in spared.damaged_ids {
         eprintln!(
             "warning: {id}.backup is damaged; obsolete data files remain until it is replaced or removed"
         );

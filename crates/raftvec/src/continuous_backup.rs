@@ -1,12 +1,18 @@
 //! `raftvec continuous-backup`, and the backups' part of `raftvec cluster status`.
 
-use anyhow::{Context, Result};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use raftvec_api::{BackupPolicy, ClusterStatus, ConfigureBackupRequest, ContinuousBackup};
 use raftvec_backup::{BackupStore, Bucket, BucketUrl};
+use raftvec_client::Client;
 
 use crate::admin_client::{AdminClient, find_collection};
 use crate::output::{format_table, print_line};
+
+const DEFAULT_RETENTION_S: u64 = 86_400;
+const DEFAULT_INTERVAL_S: u32 = 20;
 
 #[derive(clap::Args)]
 pub struct ContinuousBackupCommand {
@@ -23,12 +29,12 @@ enum Action {
         collection: String,
         /// s3://BUCKET/PREFIX, for this collection alone
         location: String,
-        /// Remove the recovery points that are older
-        #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
-        retention_s: u64,
-        /// Time between two recovery points
-        #[arg(long, value_name = "SECONDS", default_value_t = 20)]
-        interval_s: u32,
+        /// Remove the recovery points that are older [default: the current value, or else 86400]
+        #[arg(long, value_name = "SECONDS")]
+        retention_s: Option<u64>,
+        /// Time between two recovery points [default: the current value, or else 20]
+        #[arg(long, value_name = "SECONDS")]
+        interval_s: Option<u32>,
         #[command(flatten)]
         client: AdminClient,
     },
@@ -55,14 +61,14 @@ pub async fn run_command(command: ContinuousBackupCommand) -> Result<()> {
             interval_s,
             client,
         } => {
-            let policy = BackupPolicy {
-                url: location,
-                collection,
+            start_backup(
+                &client,
+                &collection,
+                location.parse()?,
                 retention_s,
                 interval_s,
-                ..BackupPolicy::default()
-            };
-            start_backup(&client, policy).await
+            )
+            .await
         }
         Action::Stop { location, client } => stop_backup(&client, location.parse()?).await,
         Action::List { location } => {
@@ -76,33 +82,70 @@ fn open_store(url: &str) -> Result<BackupStore> {
     Ok(BackupStore::from_bucket(Bucket::open(url.parse()?)?))
 }
 
-async fn start_backup(client: &AdminClient, mut policy: BackupPolicy) -> Result<()> {
-    policy.validate()?;
-    let store = open_store(&policy.url)?;
-    let client = client.connect_grpc().await?.client;
-    policy.collection_uuid = find_collection(&client, &policy.collection).await?.uuid;
-    store.prepare_policy(&policy).await?;
-    let message = format!(
-        "The cluster backs up collection {:?} to {}. `raftvec cluster status` shows its newest recovery point, or why it has none.",
-        policy.collection, policy.url
+async fn find_policy(client: &Client, url: &str) -> Result<Option<BackupPolicy>> {
+    let backups = client.get_cluster_status().await?.backups;
+    let mut policies = backups.into_iter().flat_map(|backup| backup.policy);
+    Ok(policies.find(|policy| policy.url == url))
+}
+
+async fn start_backup(
+    client: &AdminClient,
+    collection: &str,
+    url: BucketUrl,
+    retention_s: Option<u64>,
+    interval_s: Option<u32>,
+) -> Result<()> {
+    let (store, url) = (
+        BackupStore::from_bucket(Bucket::open(url.clone())?),
+        url.to_string(),
     );
-    let request = ConfigureBackupRequest {
-        policy: Some(policy),
-        stop: false,
+    let client = client.connect_grpc().await?.client;
+    let collection = find_collection(&client, collection).await?;
+    // This copy can be outdated, so from cluster version 5 the catalog keeps the values itself.
+    let existing = find_policy(&client, &url).await?;
+    let existing = existing.as_ref();
+    let policy = BackupPolicy {
+        collection: collection.spec.unwrap_or_default().name,
+        collection_uuid: collection.uuid,
+        retention_s: (retention_s.or(existing.map(|policy| policy.retention_s)))
+            .unwrap_or(DEFAULT_RETENTION_S),
+        interval_s: (interval_s.or(existing.map(|policy| policy.interval_s)))
+            .unwrap_or(DEFAULT_INTERVAL_S),
+        url,
+        start_time_s: 0,
     };
-    client.configure_backup(request).await?;
-    print_line(message)
+    policy.validate()?;
+    store.prepare_policy(&policy).await?;
+    if retention_s.is_none() && existing.is_none() {
+        let old_count = (store.count_old_backups(Duration::from_secs(policy.retention_s))).await?;
+        ensure!(
+            old_count == 0,
+            "the default retention of {DEFAULT_RETENTION_S} s would remove {old_count} recovery points from {}; pass --retention-s",
+            policy.url
+        );
+    }
+    let request = ConfigureBackupRequest {
+        policy: Some(policy.clone()),
+        stop: false,
+        keeps_retention: retention_s.is_none(),
+        keeps_interval: interval_s.is_none(),
+    };
+    let policy = (client.configure_backup(request).await?.policy).unwrap_or(policy);
+    print_line(format!(
+        "The cluster backs up collection {:?} to {} every {} s, with a retention of {} s. \
+         `raftvec cluster status` shows its newest recovery point, or why it has none.",
+        policy.collection, policy.url, policy.interval_s, policy.retention_s
+    ))
 }
 
 async fn stop_backup(client: &AdminClient, url: BucketUrl) -> Result<()> {
     let (client, url) = (client.connect_grpc().await?.client, url.to_string());
-    let backups = client.get_cluster_status().await?.backups;
-    let mut policies = backups.into_iter().flat_map(|backup| backup.policy);
-    let policy = (policies.find(|policy| policy.url == url))
+    let policy = (find_policy(&client, &url).await?)
         .with_context(|| format!("the cluster has no continuous backup in {url}"))?;
     let request = ConfigureBackupRequest {
         policy: Some(policy),
         stop: true,
+        ..ConfigureBackupRequest::default()
     };
     client.configure_backup(request).await?;
     print_line(format!(

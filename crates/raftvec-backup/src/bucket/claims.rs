@@ -14,8 +14,9 @@ use raftvec_snapshot::{decode_record, encode_record};
 
 use super::{Bucket, CONCURRENT_REQUEST_COUNT, get_name};
 use crate::record::{RECORD_SUFFIX, ShardFile, parse_shard_name};
+use crate::retention::{REMOVAL_BATCH_SIZE, reserve_file_table};
 
-const CLAIM_DIRECTORY: &str = "claims";
+pub(super) const CLAIM_DIRECTORY: &str = "claims";
 const CLAIM_VERSION: u32 = 1;
 const KEEP_SUFFIX: &str = ".keep";
 const REMOVE_SUFFIX: &str = ".remove";
@@ -23,8 +24,6 @@ const REMOVE_SUFFIX: &str = ".remove";
 const CLAIM_TIMEOUT: Duration = Duration::from_mins(5);
 /// Other processes remove an older claim.
 const CLAIM_LIFETIME: Duration = Duration::from_mins(15);
-/// The keys of one `DeleteObjects` request.
-const REMOVAL_BATCH_SIZE: usize = 1_000;
 
 /// A complete backup, whose files exist as long as its record does.
 pub(crate) struct Predecessor {
@@ -36,6 +35,8 @@ struct Claim {
     name: String,
     /// Unlike a monotonic clock, this one counts the time for which the machine was suspended.
     start: SystemTime,
+    /// That of the transport, after the claim was stored.
+    unresolved_change_count: u64,
 }
 
 impl Claim {
@@ -118,31 +119,27 @@ impl Bucket {
         let mut files = self.list_old_files().await?;
         let used_files = list_used_files().await?;
         files.retain(|file| !used_files.contains(file));
+        files.shrink_to_fit();
+        drop(used_files);
         if files.is_empty() {
             return Ok(true);
         }
         let claim = self.create_claim(REMOVE_SUFFIX, &files).await?;
-        // In this order, because a backup stores its record before it releases its claim.
-        let list_claimed_files = async {
+        let remove = async {
+            // In this order, because a backup stores its record before it releases its claim.
             let claimed_files = self.read_claims(&claim, KEEP_SUFFIX).await?;
             let used_files = list_used_files().await?;
             files.retain(|file| !used_files.contains(file));
-            anyhow::Ok(claimed_files)
-        };
-        let claimed_files = match list_claimed_files.await {
-            Ok(claimed_files) => claimed_files,
-            Err(error) => {
-                self.release_claim(claim).await;
-                return Err(error);
+            let unclaimed_files = Vec::from_iter(files.difference(&claimed_files));
+            for batch in unclaimed_files.chunks(REMOVAL_BATCH_SIZE) {
+                claim.check_age()?;
+                (self.remove_objects(batch.iter().map(ToString::to_string))).await?;
             }
+            Ok(files.is_disjoint(&claimed_files))
         };
-        // After a failure the claim remains, because the bucket may still execute the request.
-        for batch in Vec::from_iter(files.difference(&claimed_files)).chunks(REMOVAL_BATCH_SIZE) {
-            claim.check_age()?;
-            (self.remove_objects(batch.iter().map(ToString::to_string))).await?;
-        }
+        let result = remove.await;
         self.release_claim(claim).await;
-        Ok(files.is_disjoint(&claimed_files))
+        result
     }
 
     async fn list_old_files(&self) -> Result<HashSet<ShardFile>> {
@@ -155,7 +152,9 @@ impl Bucket {
             let Some(shard_index) = parse_shard_name(name) else {
                 continue;
             };
-            for object in self.list_directory(name).await?.objects {
+            let objects = self.list_directory(name).await?.objects;
+            let _reservation = reserve_file_table(files.len() + objects.len(), files.capacity())?;
+            for object in objects {
                 if newest_time.is_none_or(|time| object.last_modified < time) {
                     let file = raftvec_snapshot::parse_data_file_name(get_name(&object));
                     files.extend(file.map(|file| ShardFile { shard_index, file }));
@@ -166,18 +165,32 @@ impl Bucket {
     }
 
     async fn create_claim(&self, suffix: &str, files: &HashSet<ShardFile>) -> Result<Claim> {
-        let claim = Claim {
-            name: format!("{}{suffix}", uuid::Uuid::new_v4()),
-            start: SystemTime::now(),
-        };
+        let (name, start) = (
+            format!("{}{suffix}", uuid::Uuid::new_v4()),
+            SystemTime::now(),
+        );
         let bytes = encode_record(CLAIM_VERSION, files)?.into();
-        (self.create_object(&get_claim_name(&claim.name), bytes)).await?;
-        Ok(claim)
+        self.create_object(&get_claim_name(&name), bytes).await?;
+        Ok(Claim {
+            name,
+            start,
+            unresolved_change_count: self.transport.get_unresolved_change_count(),
+        })
     }
 
-    /// If this fails, the claim expires.
+    /// Leaves the claim to expire if the bucket may still execute an attempt that relied on it, even
+    /// if a retry has succeeded.
     async fn release_claim(&self, claim: Claim) {
-        _ = (self.remove_objects([get_claim_name(&claim.name)].into_iter())).await;
+        if self.transport.get_unresolved_change_count() == claim.unresolved_change_count {
+            self.remove_claim(&claim.name).await;
+        }
+    }
+
+    /// If this fails, the claim expires, and is ignored from then on.
+    pub(super) async fn remove_claim(&self, name: &str) {
+        _ = self
+            .remove_objects([get_claim_name(name)].into_iter())
+            .await;
     }
 
     /// Returns the files of the current claims with `suffix`, and removes all expired claims.
@@ -197,7 +210,7 @@ impl Bucket {
         for object in &objects {
             let name = get_claim_name(get_name(object));
             if object.last_modified + CLAIM_LIFETIME < own_object.last_modified {
-                self.remove_objects([name].into_iter()).await?;
+                self.remove_claim(get_name(object)).await;
             } else if name.ends_with(suffix)
                 && let Some(bytes) = self.read_object(&name).await?
             {
@@ -209,7 +222,7 @@ impl Bucket {
     }
 }
 
-fn get_claim_name(name: &str) -> String {
+pub(super) fn get_claim_name(name: &str) -> String {
     format!("{CLAIM_DIRECTORY}/{name}")
 }
 

@@ -7,8 +7,10 @@ use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use raftvec_api::{Error, Result};
 
-/// No attempt starts later. Each attempt has its own timeout of 30 s.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+use super::transport::Transport;
+
+/// No attempt starts later. It exceeds the timeout of an attempt, also of one that uploads a part.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(170);
 
 /// The settings of each source of credentials, in the order in which `object_store` prefers them.
 const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = {
@@ -23,8 +25,8 @@ const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = {
 };
 
 /// Sends no request.
-pub(super) fn build_client(bucket: &str) -> Result<Arc<AmazonS3>> {
-    let builder = AmazonS3Builder::from_env();
+pub(super) fn build_client(bucket: &str, transport: Transport) -> Result<Arc<AmazonS3>> {
+    let builder = AmazonS3Builder::from_env().with_http_connector(transport);
     check_credentials(&builder)?;
     let retry = RetryConfig {
         retry_timeout: RETRY_TIMEOUT,
@@ -64,6 +66,12 @@ pub(super) fn convert_error(error: object_store::Error) -> Error {
         object_store::Error::NotFound { .. } => Error::not_found(message),
         _ => Error::failed_precondition(message),
     }
+}
+
+/// `object_store` has the status of a response only in its message.
+pub(super) fn is_unimplemented(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotImplemented { .. })
+        || error.to_string().contains("501 Not Implemented")
 }
 
 /// S3's error documents repeat the key id and the session token, so only their code is kept. The

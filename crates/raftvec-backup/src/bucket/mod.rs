@@ -3,7 +3,10 @@
 mod claims;
 mod client;
 mod data_files;
+mod listing;
 mod owner;
+mod restore_claims;
+mod transport;
 mod url;
 
 use std::sync::Arc;
@@ -16,10 +19,13 @@ use object_store::{ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode}
 use raftvec_api::{Error, Result};
 
 pub(crate) use self::claims::Predecessor;
-use self::client::{build_client, convert_error};
+use self::client::{build_client, convert_error, is_unimplemented};
 pub use self::data_files::TRANSFER_MEMORY_BYTES;
 pub(crate) use self::data_files::count_parts;
+pub(crate) use self::restore_claims::RestoreClaim;
+use self::transport::Transport;
 pub use self::url::BucketUrl;
+use crate::clock::ClockSample;
 
 /// Requests without data that one operation sends at a time.
 const CONCURRENT_REQUEST_COUNT: usize = 32;
@@ -29,13 +35,24 @@ const CONCURRENT_REQUEST_COUNT: usize = 32;
 pub struct Bucket {
     url: BucketUrl,
     client: Arc<AmazonS3>,
+    transport: Transport,
 }
 
 impl Bucket {
     /// Takes the endpoint and the credentials from the environment, and sends no request.
     pub fn open(url: BucketUrl) -> Result<Self> {
-        let client = build_client(&url.bucket)?;
-        Ok(Self { url, client })
+        let transport = Transport::default();
+        let client = build_client(&url.bucket, transport.clone())?;
+        Ok(Self {
+            url,
+            client,
+            transport,
+        })
+    }
+
+    /// Returns the bucket's clock, if a response has shown it.
+    pub(crate) fn get_clock_sample(&self) -> Option<ClockSample> {
+        self.transport.get_clock_sample()
     }
 
     /// Returns the URL that was opened.
@@ -79,6 +96,10 @@ impl Bucket {
                 let url = &self.url;
                 Err(Error::already_exists(format!("{url}/{name} exists")))
             }
+            Err(error) if is_unimplemented(&error) => Err(Error::failed_precondition(format!(
+                "the store must support conditional puts (If-None-Match: *): {}",
+                convert_error(error).message
+            ))),
             result => result.map(drop).map_err(convert_error),
         }
     }
@@ -87,7 +108,12 @@ impl Bucket {
         let paths = Vec::from_iter(names.map(|name| Ok(self.get_path(&name))));
         let results = self.client.delete_stream(stream::iter(paths).boxed());
         let results = results.map(|result| allow_absence(result).map(drop));
-        results.try_collect().await
+        results.try_collect().await.map_err(|error: Error| {
+            let (url, reason) = (&self.url, error.message);
+            Error::failed_precondition(format!(
+                "cannot remove objects from {url}, which needs DeleteObjects and the permission s3:DeleteObject: {reason}"
+            ))
+        })
     }
 
     /// Lists the objects directly below the prefix, sorted by name.

@@ -1,10 +1,12 @@
 //! The policies of continuous backups. One outlives its collection, so that its points expire.
 
-use raftvec_api::{BackupPolicy, ConfigureBackupRequest, ContinuousBackup, Error, Result};
+use raftvec_api::{
+    BackupPolicy, CLUSTER_VERSION_5, ConfigureBackupRequest, ContinuousBackup, Error, Result,
+};
 
 use super::CatalogState;
 
-/// The catalog leader runs two threads for each.
+/// The catalog leader runs the jobs of all.
 const MAX_POLICY_COUNT: usize = 64;
 
 impl CatalogState {
@@ -38,6 +40,16 @@ impl CatalogState {
         if request.stop {
             policies.retain(|_, other| !has_same_url(other) || !has_same_uuid(other));
             return Ok(());
+        }
+        if let Some(existing) = policies.get(&policy.url)
+            && self.extension.cluster_version >= CLUSTER_VERSION_5
+        {
+            if request.keeps_retention {
+                policy.retention_s = existing.retention_s;
+            }
+            if request.keeps_interval {
+                policy.interval_s = existing.interval_s;
+            }
         }
         policy.validate()?;
         if !has_collection {

@@ -270,7 +270,7 @@ impl<S: ShardMachine> ClusterNode<S> {
         Ok(RemoveNodeResponse {})
     }
 
-    async fn fetch_state(&self) -> Result<Arc<CatalogState>> {
+    pub(super) async fn fetch_state(&self) -> Result<Arc<CatalogState>> {
         let result = self
             .send_to_leader(LeaderRequest::GetState, READ_RETRY_TIMEOUT)
             .await;

@@ -2,22 +2,66 @@
 
 use std::time::SystemTime;
 
-use raftvec_api::{ConfigureBackupRequest, ContinuousBackup, NodeStatus, Result};
+use futures::FutureExt;
+use futures::future::join_all;
+use raftvec_api::{
+    BackupPolicy, ConfigureBackupRequest, ContinuousBackup, Error, NodeStatus, Result,
+};
 
 use crate::catalog::{CatalogState, Command};
 use crate::encoding::Protobuf;
 use crate::{ClusterNode, ShardMachine};
 
 impl<S: ShardMachine> ClusterNode<S> {
-    /// Starts, changes or stops a continuous backup. The caller has checked the URL.
-    pub async fn configure_backup(&self, mut request: ConfigureBackupRequest) -> Result<()> {
+    /// Starts, changes or stops a continuous backup. The caller has checked the URL. Returns the
+    /// policy that results.
+    pub async fn configure_backup(
+        &self,
+        mut request: ConfigureBackupRequest,
+    ) -> Result<Option<BackupPolicy>> {
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        request.policy.get_or_insert_default().start_time_s = time.as_secs();
+        let policy = request.policy.get_or_insert_default();
+        policy.start_time_s = time.as_secs();
+        let url = policy.url.clone();
         let command = Command::ConfigureBackup(Protobuf(request));
-        self.execute_command(command).await.map(drop)
+        let state = self.execute_command(command).await?;
+        Ok(state.extension.backup_policies.get(&url).cloned())
+    }
+
+    /// Fails unless a majority of the catalog has `backup`, from [`Self::list_assigned_backups`], during
+    /// the call. Returns the `backup_id` of each unfinished restore.
+    pub async fn confirm_backup(&self, backup: &ContinuousBackup) -> Result<Vec<String>> {
+        let state = self.fetch_state().await?;
+        if !state.list_backups().contains(backup) {
+            return Err(Error::failed_precondition("the policy has changed"));
+        }
+        let ids = (state.collections.values()).map(|record| record.spec.0.backup_id.clone());
+        Ok(ids.filter(|id| !id.is_empty()).collect())
+    }
+
+    /// Asks the catalog's other voters for the Unix time in milliseconds, and calls `on_response` as
+    /// soon as each answers.
+    pub async fn read_peer_clocks(&self, on_response: impl Fn(u64)) {
+        let Ok(state) = self.get_context().get_state() else {
+            return;
+        };
+        let mut peers = Vec::from_iter(&state.nodes);
+        peers.retain(|(id, _)| {
+            state.catalog_group.voters.contains(id) && self.get_node_id() != Some(**id)
+        });
+        let read_clock = |(&node_id, node)| {
+            let status = self.get_context().request_status(node_id, node);
+            status.map(|status| {
+                status
+                    .filter(|status| status.time_ms != 0)
+                    .inspect(|status| on_response(status.time_ms))
+            })
+        };
+        join_all(Vec::from_iter(peers.into_iter().map(read_clock))).await;
     }
 
     /// Lists the continuous backups that this node must run: all if it leads the catalog, or else none.
+    /// A former leader may not know better, so a removal needs [`Self::confirm_backup`].
     pub fn list_assigned_backups(&self) -> Vec<ContinuousBackup> {
         let Ok(member) = self.get_member() else {
             return Vec::new();

@@ -67,7 +67,12 @@ impl<S: ShardMachine> PeerHandler<S> {
             Request::Probe(sender) => encode_result(Ok(context.handle_probe(sender))),
             Request::Discover => encode_result(Ok(context.describe_waiting_node())),
             Request::Initialize => encode_result(context.initialize_cluster().await),
-            Request::GetStatus => encode_result(Ok(Protobuf(self.node.get_node_status()))),
+            Request::GetStatus => {
+                let mut status = self.node.get_node_status();
+                let time = std::time::SystemTime::UNIX_EPOCH.elapsed();
+                status.time_ms = time.unwrap_or_default().as_millis() as u64;
+                encode_result(Ok(Protobuf(status)))
+            }
             Request::Instruct {
                 node_id,
                 group_id,

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftvec_api::{Error, Result};
 use raftvec_backup::{Bucket, BucketUrl, TRANSFER_MEMORY_BYTES};
 use raftvec_priority::{ThreadPriority, lower_thread_priority};
+use raftvec_resources::Reservation;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,32 +18,36 @@ use crate::ingress::stream_admission::wait_for_memory;
 
 /// Each is one connection, which S3 serves at up to about 90 MB/s.
 const CONCURRENT_TRANSFER_COUNT: usize = 4;
-/// Each bucket's client has its own connections and root certificates.
-const MAX_OPEN_BUCKET_COUNT: usize = 16;
+/// Each keeps its temporary credentials. It exceeds the number of continuous backups.
+const MAX_OPEN_BUCKET_COUNT: usize = 128;
+/// An upload then fails, so that its backup reports the cause and tries another replica.
+const UPLOAD_MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
 const UPLOAD_THREAD_NAME: &str = "backup-upload";
 
 pub struct BucketTransfers {
     /// `None` until the first upload.
     runtime: Mutex<Option<Handle>>,
     permits: Semaphore,
+    memory_timeout: Duration,
     buckets: Mutex<VecDeque<Bucket>>,
 }
 
 impl BucketTransfers {
     /// Downloads add a replica, so they share `bulk_runtime` with those from peers.
     pub fn create_for_downloads(bulk_runtime: Handle) -> Arc<Self> {
-        Self::new(Some(bulk_runtime))
+        Self::new(Some(bulk_runtime), Duration::MAX)
     }
 
     /// Uploads can wait, so they have their own threads, with the smallest share of a saturated node.
     pub fn create_for_uploads() -> Arc<Self> {
-        Self::new(None)
+        Self::new(None, UPLOAD_MEMORY_TIMEOUT)
     }
 
-    fn new(runtime: Option<Handle>) -> Arc<Self> {
+    fn new(runtime: Option<Handle>, memory_timeout: Duration) -> Arc<Self> {
         Arc::new(Self {
             runtime: runtime.into(),
             permits: Semaphore::new(CONCURRENT_TRANSFER_COUNT),
+            memory_timeout,
             buckets: Mutex::default(),
         })
     }
@@ -55,7 +61,8 @@ impl BucketTransfers {
         let transfers = self.clone();
         let run_with_permit = async move |bucket| {
             let _permit = transfers.permits.acquire().await;
-            let _reservation = wait_for_memory(TRANSFER_MEMORY_BYTES).await;
+            let _reservation =
+                reserve_backup_memory(TRANSFER_MEMORY_BYTES, transfers.memory_timeout).await?;
             transfer(bucket).await
         };
         self.run_request(url, run_with_permit).await
@@ -107,4 +114,16 @@ impl BucketTransfers {
         buckets.truncate(MAX_OPEN_BUCKET_COUNT);
         Ok(bucket)
     }
+}
+
+/// Reserves `byte_count` as soon as it fits, or fails with `OVERLOADED` after `timeout`.
+pub async fn reserve_backup_memory(
+    byte_count: usize,
+    timeout: Duration,
+) -> Result<Reservation<'static>> {
+    (tokio::time::timeout(timeout, wait_for_memory(byte_count)).await).map_err(|_| {
+        Error::overloaded(format!(
+            "the node has lacked {byte_count} bytes of memory for {timeout:?}"
+        ))
+    })
 }

@@ -221,8 +221,8 @@ impl Admin for AdminService {
         let (cluster, mut request) = self.authorize_change(request)?;
         let policy = request.policy.get_or_insert_default();
         policy.url = policy.url.parse::<raftvec_backup::BucketUrl>()?.to_string();
-        cluster.configure_backup(request).await?;
-        Ok(api::ConfigureBackupResponse {}.into())
+        let policy = cluster.configure_backup(request).await?;
+        Ok(api::ConfigureBackupResponse { policy }.into())
     }
 
     async fn remove_node(

@@ -123,7 +123,9 @@ impl BackupClient {
         let report =
             create_backup(&self.connection, &collection, &self.directory, &progress).await?;
         let interval = self.context.recorder.end_interval(start);
-        self.directory.remove_old_backups(NonZeroUsize::MIN).await?;
+        self.directory
+            .remove_old_backups(&report.backup_id, NonZeroUsize::MIN)
+            .await?;
         Ok((interval, report))
     }
 

@@ -44,7 +44,7 @@ impl BucketFixture {
         assert!(error.contains(expected_text), "{arguments}: {error}");
     }
 
-    async fn run_with_environment(
+    pub async fn run_with_environment(
         &self,
         arguments: &str,
         environment: Vec<(String, String)>,
@@ -177,12 +177,10 @@ async fn keep_removes_only_unlisted_objects_and_damage_stops_a_restore() -> Resu
         .await?;
     let old_keys = fixture.find_objects("RVECVECT").await?;
 
-    let fixture = BucketFixture {
-        cluster: start_cluster_with_environment(fixture.server.list_environment()?).await?,
-        ..fixture
-    };
+    let client = fixture.cluster.connect()?;
+    client.delete_collection("passages").await?;
     let spec = create_collection_spec(1, "v1");
-    fixture.cluster.connect()?.create_collection(spec).await?;
+    client.create_collection(spec).await?;
     let session = fixture.open_session("passages")?;
     session
         .with_tenant("acme")

@@ -9,7 +9,10 @@ mod continuous;
 mod exports;
 mod items;
 mod old_commands;
+mod point_times;
+mod removals;
 mod retention;
+mod s3_proxy;
 mod versions;
 
 use std::fs;
