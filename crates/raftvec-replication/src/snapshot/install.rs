@@ -91,7 +91,17 @@ impl Instance {
         let is_needed = |offer: &Option<SnapshotOffer>| {
             offer.as_ref().map(SnapshotOffer::get_index) > Some(self.group.gate.get_applied_index())
         };
-        let offer = wait_for_value(&self.snapshot_offer, is_needed);
+        let offer = async {
+            loop {
+                let offer = wait_for_value(&self.snapshot_offer, Option::is_some).await;
+                if is_needed(&offer) {
+                    return offer;
+                }
+                // No snapshot is saved while an offer is stored.
+                (self.snapshot_offer)
+                    .send_if_modified(|offer| !is_needed(offer) && offer.take().is_some());
+            }
+        };
         if is_loaded {
             return offer.await;
         }

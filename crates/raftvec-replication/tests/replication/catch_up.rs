@@ -63,6 +63,24 @@ async fn replica_behind_the_trimmed_log_loads_only_the_downloaded_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_that_downloads_before_its_load_keeps_saving_snapshots() {
+    let mut cluster = Cluster::start().await;
+    let [_, follower, _] = cluster.get_roles().await;
+    cluster.write_and_save(25).await;
+    cluster.write_commands(3).await;
+    cluster.kill_node(follower).await;
+    cluster.write_until_trimmed().await;
+    cluster.start_node(follower);
+    cluster.assert_converged().await;
+    assert_eq!(cluster.get_status(follower).snapshots_installed, 1);
+    let index = cluster.write_commands(3).await;
+    cluster.assert_converged().await;
+    cluster.get_replica(follower).request_snapshot();
+    let has_saved = || cluster.get_status(follower).snapshot_index == index;
+    cluster.wait_until("the follower saves", has_saved).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_leader_keeps_the_log_for_its_absent_predecessor() {
     let mut cluster = Cluster::start().await;
     for (node_id, node) in &cluster.nodes {
