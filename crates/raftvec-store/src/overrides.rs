@@ -1,12 +1,14 @@
 //! Invalidates the item versions and layouts of the entries that `force-rejoin` has lost.
 
-use raftvec_api::{CLUSTER_VERSION_4, Error, Result, Target, WriteId};
+use raftvec_api::{CLUSTER_VERSION_4, CLUSTER_VERSION_5, Error, Result, Target, WriteId};
 
 use crate::view::View;
 
 /// More entries than an override can lose.
 const VERSION_GAP: u64 = 1 << 32;
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+/// Bounds what a shard's first override adds to an offset whose time is unknown.
+const FIRST_OVERRIDE_PERIOD_S: u64 = 1 << 20;
 
 /// The last override from which the shard has recovered.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -34,12 +36,24 @@ impl View {
         let time_us = epoch.saturating_mul(MICROSECONDS_PER_SECOND);
         let max_offset = offsets
             .fold(self.get_version_offset(), u64::max)
+            .saturating_add(self.get_elapsed_time_us(epoch))
             .max(time_us.saturating_sub(self.applied_index));
         self.last_override = OverrideRecord {
             epoch,
             version_offset: max_offset.saturating_add(VERSION_GAP),
             ..self.last_override
         };
+    }
+
+    /// Returns a duration that grows with `epoch`. An offset can be ahead of the clock, as after an
+    /// override, and must still differ between two overrides of the same state.
+    fn get_elapsed_time_us(&self, epoch: u64) -> u64 {
+        let elapsed_s = match self.last_override.epoch {
+            _ if self.format_version < CLUSTER_VERSION_5 => 0,
+            0 => epoch % FIRST_OVERRIDE_PERIOD_S,
+            last_epoch => epoch - last_epoch,
+        };
+        elapsed_s.saturating_mul(MICROSECONDS_PER_SECOND)
     }
 
     pub fn raise_layout_epoch(&mut self, epoch: u64) {

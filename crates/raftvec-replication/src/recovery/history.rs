@@ -39,7 +39,10 @@ pub(crate) fn precedes_override(term: u64, later_term: u64) -> bool {
 /// Returns the first term of an override epoch after that of `term`. The epoch is at least the Unix
 /// time in seconds, so it also follows an earlier override that only unreachable replicas know.
 pub(super) fn get_override_term(term: u64, unix_time: Duration) -> u64 {
-    let clock_epoch = unix_time.as_secs().clamp(MIN_CLOCK_EPOCH, MAX_CLOCK_EPOCH);
+    let clock_epoch = match unix_time.as_secs() {
+        time_s @ ..MIN_CLOCK_EPOCH => MIN_CLOCK_EPOCH + time_s,
+        time_s => time_s.min(MAX_CLOCK_EPOCH),
+    };
     clock_epoch.max(get_override_epoch(term) + 1) * TERMS_PER_OVERRIDE_EPOCH
 }
 

@@ -48,6 +48,27 @@ fn malformed_command_of_version_1_is_refused_as_in_the_first_release() {
 }
 
 #[test]
+fn overrides_of_the_same_state_assign_different_versions_from_version_5() {
+    const EPOCH: u64 = 1_800_000_000;
+    let write_after_override = |format_version, epoch| {
+        let mut replica = Replica::new(&["a"]);
+        for epoch in [EPOCH, epoch] {
+            let command =
+                encode_versioned_command(format_version, Kind::FinishOverrideEpoch(epoch));
+            replica.apply_command(command).unwrap();
+        }
+        replica.write(upsert_items([create_item(1, 1, &["a"])]));
+        replica.list_items()[0].version
+    };
+    let [lost, kept] = [1, 2].map(|delay_s| write_after_override(5, EPOCH + delay_s));
+    assert_eq!(kept - lost, 1_000_000);
+    assert_eq!(
+        write_after_override(4, EPOCH + 1),
+        write_after_override(4, EPOCH + 2)
+    );
+}
+
+#[test]
 fn snapshot_is_positional_until_a_command_of_version_4_applies() {
     let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
     for (command_version, shard_version, file_version) in
