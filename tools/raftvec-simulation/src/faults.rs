@@ -149,9 +149,7 @@ fn start_fault(cluster: &mut Cluster, active: &ActiveFault) {
         Fault::SlowDownDisk => node.set_disk_slow(true),
         Fault::FailSnapshotFsync => node.fail_snapshot_fsync(),
         // Other faults may make these two actions fail.
-        Fault::SaveSnapshot => node.spawn_task(|open_replica| async move {
-            _ = open_replica.replica.save_snapshot().await;
-        }),
+        Fault::SaveSnapshot => node.save_snapshot(),
         Fault::TransferLeadership => node.spawn_task(|open_replica| async move {
             _ = open_replica
                 .replica

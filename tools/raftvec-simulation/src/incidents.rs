@@ -61,7 +61,7 @@ impl Run<'_> {
     }
 
     /// Starts the lost nodes, and replaces the disk that may be corrupt.
-    fn repair_cluster(&mut self) -> Option<()> {
+    pub(crate) fn repair_cluster(&mut self) -> Option<()> {
         self.cluster
             .nodes
             .iter()
@@ -247,7 +247,7 @@ impl Run<'_> {
         self.wait_for_new_write()
     }
 
-    fn repeat_command(&mut self, command: Command) {
+    pub(crate) fn repeat_command(&mut self, command: Command) {
         let interval_ms = choose_value(&mut self.cluster.rng, &[10, 100, 2000]);
         self.operator = Operator::Repeat {
             command,
@@ -255,14 +255,14 @@ impl Run<'_> {
         };
     }
 
-    fn run_for(&mut self, duration_range_ms: Range<u64>) -> Option<()> {
+    pub(crate) fn run_for(&mut self, duration_range_ms: Range<u64>) -> Option<()> {
         let end_ms = self.get_time_ms() + self.cluster.rng.random_range(duration_range_ms);
         self.run_until(end_ms, |cluster| {
             cluster.environment.get_time_ms() >= end_ms
         })
     }
 
-    fn wipe_disk(&mut self, node_id: NodeId) {
+    pub(crate) fn wipe_disk(&mut self, node_id: NodeId) {
         self.cluster
             .get_node(node_id)
             .damage_disk(Damage::Wipe(WHOLE_DISK));
@@ -272,13 +272,13 @@ impl Run<'_> {
         self.cluster.environment.placement.lock().is_catalog_down = is_down;
     }
 
-    fn start_all_nodes(&mut self) {
+    pub(crate) fn start_all_nodes(&mut self) {
         self.start_nodes(&Vec::from_iter(1..=self.cluster.nodes.len() as NodeId));
     }
 }
 
 /// The real command is refused until each running node has opened its replica.
-fn have_replicas_loaded(cluster: &Cluster) -> bool {
+pub(crate) fn have_replicas_loaded(cluster: &Cluster) -> bool {
     let placement = cluster.environment.placement.lock().clone();
     let nodes = cluster.nodes.iter();
     nodes

@@ -16,6 +16,7 @@ mod cluster;
 mod faults;
 mod history;
 mod incidents;
+mod later_incidents;
 mod network;
 mod node;
 mod operator;
@@ -30,5 +31,7 @@ mod workload;
 
 pub use history::{Report, Violation, ViolationKind};
 pub use outage::FIRST_VARIANT_SEED;
-pub use plan::{CrashKind, Damage, Fault, Plan, ScheduledFault, Storage, Target};
+pub use plan::{
+    CrashKind, Damage, FIRST_LATER_INCIDENT_SEED, Fault, Plan, ScheduledFault, Storage, Target,
+};
 pub use runner::{run_plan, run_seeds};

@@ -146,6 +146,12 @@ impl Node {
         }
     }
 
+    pub fn save_snapshot(&self) {
+        self.spawn_task(|open_replica| async move {
+            _ = open_replica.replica.save_snapshot().await;
+        });
+    }
+
     pub fn access_replica<T>(&self, access: impl FnOnce(&Replica) -> T) -> Option<T> {
         let process = self.process.as_ref()?;
         let _context = process.runtime.enter();

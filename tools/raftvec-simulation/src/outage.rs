@@ -14,7 +14,7 @@ pub const FIRST_VARIANT_SEED: u64 = 1_000_000;
 
 /// Adds changes of the read replicas and outages of the catalog, and applies the seed's variant.
 pub(crate) fn add_outages(plan: &mut Plan, rng: &mut StdRng) {
-    let is_variant = plan.seed >= FIRST_VARIANT_SEED;
+    let is_variant = plan.seed >= FIRST_VARIANT_SEED && !plan.has_later_incidents;
     if is_variant && plan.seed.is_multiple_of(2) {
         plan.cluster_version = 1;
         plan.has_node_loss = false;

@@ -6,6 +6,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::outage::add_outages;
 
+/// The plans from this seed on have later incidents.
+pub const FIRST_LATER_INCIDENT_SEED: u64 = 2_000_000;
 const FAULT_PHASE_MS: u64 = 15_000;
 const FAULT_KIND_COUNT: usize = 17;
 
@@ -126,6 +128,8 @@ pub struct Plan {
     pub has_node_loss: bool,
     /// Whether the run ends with a restored disk, a replaced machine or an operator's command.
     pub has_incident: bool,
+    /// Whether ordinary faults then follow further replacements and overrides.
+    pub has_later_incidents: bool,
     /// The faults, ordered by time.
     pub faults: Vec<ScheduledFault>,
 }
@@ -174,6 +178,7 @@ impl Plan {
             cluster_version: MAX_CLUSTER_VERSION,
             has_node_loss: true,
             has_incident: true,
+            has_later_incidents: seed >= FIRST_LATER_INCIDENT_SEED,
             faults,
         };
         add_outages(&mut plan, rng);

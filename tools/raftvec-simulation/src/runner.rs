@@ -63,6 +63,9 @@ fn run_phases(plan: &Plan, history: &SharedHistory) -> Option<()> {
     if plan.has_incident {
         run.run_incident()?;
     }
+    if plan.has_later_incidents {
+        run.run_later_incidents()?;
+    }
     Some(())
 }
 

@@ -40,6 +40,7 @@ fn create_snapshot_plan(voter_count: usize) -> Plan {
         cluster_version: raftvec_replication::MAX_CLUSTER_VERSION,
         has_node_loss: false,
         has_incident: false,
+        has_later_incidents: false,
         faults,
     }
 }

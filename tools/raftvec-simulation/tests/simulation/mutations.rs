@@ -1,7 +1,9 @@
 //! The ordinary checks catch each deliberate bug.
 
 use raftvec_mutation::{Mutation, enable_on_thread};
-use raftvec_simulation::{CrashKind, Plan, Report, Storage, ViolationKind, run_plan};
+use raftvec_simulation::{
+    CrashKind, FIRST_LATER_INCIDENT_SEED, Plan, Report, Storage, ViolationKind, run_plan,
+};
 
 use crate::crash_sweep::Sweep;
 
@@ -109,4 +111,38 @@ fn replaced_machine_that_votes_loses_an_entry() {
 #[test]
 fn override_that_stays_in_effect_loses_an_entry_of_a_responder() {
     assert_incident_catches(Mutation::KeepOverrideInEffect, ViolationKind::Divergence, 3);
+}
+
+/// Runs only the later incidents, with three voters. The run that catches `mutation` passes without it.
+fn assert_later_incident_catches(mutation: Mutation) {
+    let iter_reports = || {
+        (0..500)
+            .map(|index| Plan {
+                voter_count: 3,
+                node_count: 3,
+                fault_phase_ms: 0,
+                faults: Vec::new(),
+                has_node_loss: false,
+                has_incident: false,
+                ..Plan::generate(FIRST_LATER_INCIDENT_SEED + index)
+            })
+            .map(|plan| run_plan(&plan))
+    };
+    let run_index = assert_mutation_is_caught(mutation, ViolationKind::Divergence, iter_reports());
+    assert_eq!(iter_reports().nth(run_index).unwrap().violation, None);
+}
+
+#[test]
+fn voter_that_keeps_its_marker_on_a_full_disk_loses_an_entry() {
+    assert_later_incident_catches(Mutation::KeepMarkerWithoutIncarnation);
+}
+
+#[test]
+fn repair_from_a_snapshot_of_any_history_diverges() {
+    assert_later_incident_catches(Mutation::FetchSnapshotOfAnyHistory);
+}
+
+#[test]
+fn demotion_that_survives_the_override_starts_a_second_history() {
+    assert_later_incident_catches(Mutation::KeepDemotionAfterOverride);
 }

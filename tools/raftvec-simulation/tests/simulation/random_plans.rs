@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use raftvec_simulation::{FIRST_VARIANT_SEED, Plan, run_plan, run_seeds};
+use raftvec_simulation::{
+    FIRST_LATER_INCIDENT_SEED, FIRST_VARIANT_SEED, Plan, run_plan, run_seeds,
+};
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_every_kind_of_event() {
@@ -51,6 +53,14 @@ fn variants_with_an_old_disk_or_cluster_version_1_keep_every_promise() {
             assert_eq!(report.violation, None, "seed={seed}");
         },
     );
+}
+
+#[test]
+fn faults_after_replacements_and_repeated_overrides_keep_every_promise() {
+    let seeds = FIRST_LATER_INCIDENT_SEED..FIRST_LATER_INCIDENT_SEED + 16;
+    run_seeds(seeds, |seed, report| {
+        assert_eq!(report.violation, None, "seed={seed}");
+    });
 }
 
 #[test]
