@@ -4,10 +4,10 @@
 //! text, so no number loses precision.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::limits::MAX_DELETED_KEY_COUNT;
@@ -27,10 +27,32 @@ pub struct PayloadEditor(Action);
 
 #[derive(Debug)]
 enum Action {
-    Set(Vec<Step>, Fields),
+    Set(Vec<Step>, NewFields),
     Overwrite(Bytes),
     /// See [`DeletedPaths`].
     Delete(Vec<String>),
+}
+
+/// The fields of a change, in a form whose cost for each object is bounded by that object's old and new size.
+#[derive(Debug)]
+struct NewFields {
+    /// Those that are not null.
+    values: Fields,
+    removed_names: BTreeSet<String>,
+    /// The size of all of them as one object.
+    encoded_bytes: Result<usize>,
+}
+
+impl NewFields {
+    fn new(mut values: Fields) -> Self {
+        let encoded_bytes = serialize_value(&values).map(|encoded| encoded.get().len());
+        let nulls = values.extract_if(.., |_, value| value.get() == RawValue::NULL.get());
+        Self {
+            removed_names: nulls.map(|(name, _)| name).collect(),
+            values,
+            encoded_bytes,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -48,9 +70,10 @@ impl PayloadEditor {
                 let path = (!set.key.is_empty()).then(|| parse_path(&set.key));
                 let fields = parse_object(parse_payload(&set.payload)?);
                 let fields = fields.into_iter().flatten();
+                let fields = fields.map(|(name, value)| (name, value.into_owned()));
                 Action::Set(
                     path.transpose()?.unwrap_or_default(),
-                    Fields::from_iter(fields.map(|(name, value)| (name, value.into_owned()))),
+                    NewFields::new(fields.collect()),
                 )
             }
             Change::Overwrite(payload) => {
@@ -100,7 +123,7 @@ fn parse_payload(payload: &[u8]) -> Result<&RawValue> {
 
 /// Borrows the values, since a copy at each level of a path would multiply the payload's memory.
 fn parse_object(value: &RawValue) -> Option<BTreeMap<String, Cow<'_, RawValue>>> {
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(value.get()).ok()?;
+    let fields: BTreeMap<String, &RawValue> = parse_container(value, '{')?;
     Some(BTreeMap::from_iter(
         fields
             .into_iter()
@@ -109,7 +132,13 @@ fn parse_object(value: &RawValue) -> Option<BTreeMap<String, Cow<'_, RawValue>>>
 }
 
 fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
-    serde_json::from_str(value.get()).ok()
+    parse_container(value, '[')
+}
+
+/// The parser's error for another type takes far longer than the test of `bracket`.
+fn parse_container<'a, T: Deserialize<'a>>(value: &'a RawValue, bracket: char) -> Option<T> {
+    let text = Some(value.get()).filter(|text| text.starts_with(bracket))?;
+    serde_json::from_str(text).ok()
 }
 
 /// Fails if the first key of an object is [`RESERVED_KEY`](crate::unique_keys::RESERVED_KEY).
@@ -120,36 +149,36 @@ fn serialize_value(value: &impl Serialize) -> Result<Box<RawValue>> {
 }
 
 /// Merges `new_fields` into the objects at `path`. A value of the wrong type counts as empty.
-fn set_fields(value: &RawValue, path: &[Step], new_fields: &Fields) -> Result<Box<RawValue>> {
-    let mut fields = parse_object(value).unwrap_or_default();
+fn set_fields(value: &RawValue, path: &[Step], new_fields: &NewFields) -> Result<Box<RawValue>> {
+    let parse_fields = || parse_object(value).unwrap_or_default();
     match path {
         [] => {
-            for (name, new_value) in new_fields {
-                if new_value.get() == RawValue::NULL.get() {
-                    fields.remove(name);
-                } else {
-                    fields.insert(name.clone(), Cow::Borrowed(new_value));
-                }
+            let mut fields = parse_fields();
+            fields.retain(|name, _| !new_fields.removed_names.contains(name));
+            for (name, new_value) in &new_fields.values {
+                fields.insert(name.clone(), Cow::Borrowed(new_value));
             }
+            serialize_value(&fields)
         }
         [Step::Field(name), rest @ ..] => {
+            let mut fields = parse_fields();
             let inner = fields
                 .entry(name.clone())
                 .or_insert(Cow::Borrowed(RawValue::NULL));
             *inner = Cow::Owned(set_fields(inner, rest, new_fields)?);
+            serialize_value(&fields)
         }
-        [Step::AllElements, rest @ ..] => return set_element_fields(value, rest, new_fields),
+        [Step::AllElements, rest @ ..] => set_element_fields(value, rest, new_fields),
     }
-    serialize_value(&fields)
 }
 
 /// Checks the size as it grows, because each element gets a copy of `new_fields`.
 fn set_element_fields(
     array: &RawValue,
     path: &[Step],
-    new_fields: &Fields,
+    new_fields: &NewFields,
 ) -> Result<Box<RawValue>> {
-    let new_field_bytes = serialize_value(new_fields)?.get().len();
+    let new_field_bytes = new_fields.encoded_bytes.clone()?;
     let elements = parse_array(array).unwrap_or_default();
     check_payload_size(elements.len() * new_field_bytes)?;
     let mut total_bytes = 0;
@@ -208,7 +237,11 @@ impl DeletedPaths<'_> {
             }
             return serialize_value(&fields);
         }
-        let Some((paths, elements)) = self.find_step(ALL_ELEMENTS).zip(parse_array(value)) else {
+        let paths = (value.get().starts_with('[')).then(|| self.find_step(ALL_ELEMENTS));
+        let Some((paths, elements)) = paths
+            .flatten()
+            .and_then(|paths| Some((paths, parse_array(value)?)))
+        else {
             return Ok(value.to_owned());
         };
         let kept = elements.into_iter().filter(|_| !paths.is_path_end());

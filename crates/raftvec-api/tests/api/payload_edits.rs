@@ -85,3 +85,24 @@ fn result_that_starts_an_object_with_the_reserved_key_is_refused() {
         r#"{"m":{"z":1}}"#
     );
 }
+
+fn build_array_tree(depth: usize, leaf: &str) -> String {
+    (0..depth).fold(leaf.to_owned(), |tree, _| format!("[{tree},{tree}]"))
+}
+
+/// Work in proportion to the number of arrays or objects times that of the fields would take many minutes.
+#[test]
+fn edit_of_many_nested_arrays_with_many_fields_ends() {
+    const DEPTH: usize = 17;
+    let key = format!("a{}", "[]".repeat(DEPTH + 1));
+    for (value, key, leaf) in [("0", &key[..], "[]"), ("null", &key[..key.len() - 2], "{}")] {
+        let fields = (0..40_000).map(|index| format!(r#""{index:x}":{value}"#));
+        let fields = format!("{{{}}}", Vec::from_iter(fields).join(","));
+        let payload = format!(r#"{{"a":{}}}"#, build_array_tree(DEPTH, leaf));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let change = set_at(key, &fields);
+        std::thread::spawn(move || sender.send(edit_payload(&change, &payload) == Ok(payload)));
+        let timeout = std::time::Duration::from_secs(50);
+        assert_eq!(receiver.recv_timeout(timeout), Ok(true), "value={value}");
+    }
+}
