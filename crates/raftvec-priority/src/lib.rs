@@ -108,16 +108,23 @@ pub fn set_deadline(deadline: Option<Instant>) {
 
 /// Runs `work` on a new background thread, and waits for it. After `max_deferral`, it gets the share of
 /// [`ThreadPriority::Reduced`]. The calling thread could not regain its own priority afterwards.
+///
+/// If no thread can start, `work` runs on the calling one, at its priority.
 pub fn run_in_background<T: Send>(max_deferral: Duration, work: impl FnOnce() -> T + Send) -> T {
+    let mut work = Some(work);
     let run_work = || {
         lower_thread_priority(ThreadPriority::Reduced);
         set_deadline(Instant::now().checked_add(max_deferral));
-        let output = work();
+        let output = work.take().map(|work| work());
         release_reserved_core();
         output
     };
-    std::thread::scope(|scope| scope.spawn(run_work).join())
-        .unwrap_or_else(|panic| resume_unwind(panic))
+    let output = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, run_work);
+        let thread = thread.inspect_err(|error| tracing::warn!(%error, "cannot start a thread"));
+        (thread.ok()?.join()).unwrap_or_else(|panic| resume_unwind(panic))
+    });
+    output.unwrap_or_else(|| work.expect("work runs only once")())
 }
 
 /// Ends the pause of query threads that the calling background thread may have caused. Call it
@@ -129,6 +136,51 @@ pub fn release_reserved_core() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Makes the calling thread's attempts to start another fail as at `RLIMIT_NPROC` or `pids.max`.
+    fn refuse_new_threads() {
+        use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+        let instructions = [
+            (BPF_LD | BPF_W | BPF_ABS, 0, 0),
+            (BPF_JMP | BPF_JEQ, 2, libc::SYS_clone as u32),
+            (BPF_JMP | BPF_JEQ, 1, libc::SYS_clone3 as u32),
+            (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+            (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EAGAIN as u32),
+        ];
+        let mut instructions = instructions.map(|(code, jt, k)| libc::sock_filter {
+            code: code as u16,
+            jt,
+            jf: 0,
+            k,
+        });
+        let program = libc::sock_fprog {
+            len: instructions.len() as u16,
+            filter: instructions.as_mut_ptr(),
+        };
+        // SAFETY: the kernel copies `program`, and both settings apply only to this thread.
+        unsafe {
+            assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+            let mode = libc::SECCOMP_MODE_FILTER as libc::c_ulong;
+            assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, mode, &program), 0);
+        }
+    }
+
+    #[test]
+    fn work_runs_on_the_calling_thread_if_no_other_can_start() {
+        let get_thread_id = || std::thread::current().id();
+        let run_test = move || {
+            assert_ne!(
+                run_in_background(Duration::ZERO, get_thread_id),
+                get_thread_id()
+            );
+            refuse_new_threads();
+            assert_eq!(
+                run_in_background(Duration::ZERO, get_thread_id),
+                get_thread_id()
+            );
+        };
+        std::thread::spawn(run_test).join().unwrap();
+    }
 
     #[test]
     fn only_the_calling_thread_gets_a_lower_priority() {

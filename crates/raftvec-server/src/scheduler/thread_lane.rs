@@ -24,7 +24,7 @@ const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ThreadLane {
     shared_thread_count: usize,
     max_thread_count: usize,
-    /// Takes the number of threads, and must return `true` for 0.
+    /// Takes the number of threads. A lane without threads refuses its jobs.
     can_add_thread: Box<dyn Fn(usize) -> bool + Send + Sync>,
     state: Mutex<State>,
     job_assigned: Condvar,
@@ -89,10 +89,6 @@ impl ThreadLane {
                     lane.run_jobs(job);
                 }
             });
-        assert!(
-            result.is_ok() || thread_count > 0,
-            "cannot start a thread: {result:?}"
-        );
         result.is_ok()
     }
 
@@ -103,7 +99,8 @@ impl ThreadLane {
             if let Some(job) = state.assigned_jobs.pop_front() {
                 return Some(job);
             }
-            if has_timed_out && state.thread_count > state.running_flows.len() {
+            // The last thread stays, because a request that has started must not be refused later.
+            if has_timed_out && state.thread_count > state.running_flows.len().max(1) {
                 state.thread_count -= 1;
                 return None;
             }
@@ -151,10 +148,11 @@ impl ThreadLane {
                 ..
             } = &mut *state;
             if running_flows.len() == *thread_count {
-                if !self.start_thread(*thread_count) {
+                if self.start_thread(*thread_count) {
+                    *thread_count += 1;
+                } else if *thread_count > 0 {
                     return None;
                 }
-                *thread_count += 1;
             }
             let has_shared_thread = running_flows.len() < self.shared_thread_count;
             let is_medium = |flow: &Flow| flow.work == Work::MediumRead;
@@ -165,11 +163,12 @@ impl ThreadLane {
                     && ((has_shared_thread && !flow.is_delayed()) || !running_flows.contains(&flow))
             };
             match queue.pop_job(Instant::now(), is_eligible)? {
-                Dequeued::Ready(job) => {
+                Dequeued::Ready(job) if *thread_count > 0 => {
                     running_flows.push(job.flow);
                     return Some(job);
                 }
-                Dequeued::Expired(job) => {
+                // Without a thread, no job would end and take this one.
+                Dequeued::Ready(job) | Dequeued::Expired(job) => {
                     drop(state);
                     job.refuse();
                 }
@@ -203,6 +202,26 @@ mod tests {
         drop((end_guard, sender));
         assert_eq!(tenants, [0, 1, 6]);
         assert_eq!(Vec::from_iter(receiver), vec![Ok(()); 7]);
+    }
+
+    #[tokio::test]
+    async fn jobs_are_refused_only_while_no_thread_can_start() {
+        let can_start = Arc::new(Mutex::new(false));
+        let lane = ThreadLane::new(2, 8, {
+            let can_start = can_start.clone();
+            move |_| *can_start.lock()
+        });
+        for is_expected in [false, false, true] {
+            *can_start.lock() = is_expected;
+            let (sender, receiver) = mpsc::channel();
+            lane.submit_job(Job::new(Flow::new(1, Work::Scan), move |admission| {
+                sender.send(admission.is_ok()).unwrap();
+            }));
+            assert_eq!(
+                receiver.recv_timeout(Duration::from_secs(30)),
+                Ok(is_expected)
+            );
+        }
     }
 
     #[tokio::test]
