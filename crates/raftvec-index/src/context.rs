@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftvec_resources::get_memory_budget;
+use raftvec_resources::{Reservation, get_memory_budget};
 
 use crate::audit::AuditBudget;
 use crate::calibration::EARLY_START_AGES;
@@ -61,6 +61,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Reserves the memory of a copy that replaces its original.
+    pub fn reserve_spare_bytes(&self, byte_count: u64) -> Option<Reservation<'static>> {
+        if byte_count > (self.get_spare_bytes)() {
+            return None;
+        }
+        get_memory_budget().reserve_load(byte_count).ok()
+    }
+
     pub fn new(config: IndexConfig) -> Self {
         Self {
             config,

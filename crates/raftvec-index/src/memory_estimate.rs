@@ -26,11 +26,16 @@ pub fn estimate_table_bytes(dimension: usize, row_count: u64, has_cells: bool) -
         false => row_count >= CostModel::new(dimension).get_graph_threshold() as u64,
     };
     let [record_bytes, node_bytes] = estimate_graph_bytes(dimension, row_count);
+    estimate_slot_bytes(dimension, row_count, has_cells)
+        + u64::from(has_graph || !has_cells) * record_bytes
+        + u64::from(has_graph) * node_bytes
+}
+
+/// Estimates the memory of a table without its records and nodes.
+pub(crate) fn estimate_slot_bytes(dimension: usize, row_count: u64, has_cells: bool) -> u64 {
     TABLE_OVERHEAD_BYTES
         + round_to_chunk_end(row_count) * SLOT_OVERHEAD_BYTES
         + u64::from(has_cells) * estimate_cell_bytes(dimension, row_count as usize) as u64
-        + u64::from(has_graph || !has_cells) * record_bytes
-        + u64::from(has_graph) * node_bytes
 }
 
 /// Estimates the memory of the records with their sketches, and that of the nodes.

@@ -38,7 +38,7 @@ use graph_policy::GraphPolicy;
 pub(crate) use linking::link_batch;
 use load_status::LoadStatus;
 use measurement::Measurement;
-use migration::Migration;
+use migration::{Deferral, Migration};
 use parking_lot::Mutex;
 use probe_batch::ProbeTask;
 pub(crate) use purge::Purge;
@@ -183,11 +183,16 @@ impl MaintainedTenant {
             return Progress::Blocked;
         };
         let should_drop_graph = jobs.graph_policy.should_drop_graph;
+        let mut lacks_memory = false;
         // A sweep holds removed rows that a migration would otherwise wait for indefinitely.
         match self.sweep.try_lock().as_deref_mut() {
-            Some(None) if jobs.migration.start_if_due(tenant, rows, should_drop_graph) => {
-                *jobs = SerialJobs::default();
-            }
+            Some(None) => match jobs.migration.start_if_due(tenant, rows, should_drop_graph) {
+                Ok(migration) => {
+                    *jobs = SerialJobs::default();
+                    jobs.migration = migration;
+                }
+                Err(deferral) => lacks_memory = deferral == Deferral::LacksMemory,
+            },
             Some(Some(sweep))
                 if should_drop_graph || Migration::is_awaited(&tenant.get_tables().current) =>
             {
@@ -203,7 +208,10 @@ impl MaintainedTenant {
         if let Some(task) = task {
             task.measure_probes(table, rows);
         }
-        progress
+        match lacks_memory {
+            true => progress.max(Progress::Blocked),
+            false => progress,
+        }
     }
 
     fn run_sweep_step(&self, tenant: &Tenant) -> Progress {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use raftvec_resources::{Reservation, get_memory_budget};
+use raftvec_resources::Reservation;
 
 use super::centering::CenterSample;
 use super::{MaintainedTenant, Progress};
@@ -126,11 +126,7 @@ impl PendingTenant {
 }
 
 fn reserve_copy(table: &Table, cells: &CellIndex) -> Option<Reservation<'static>> {
-    let byte_count = cells.get_statistics().memory_bytes as u64;
-    if byte_count > (table.context.get_spare_bytes)() {
-        return None;
-    }
-    get_memory_budget().reserve_load(byte_count).ok()
+    (table.context).reserve_spare_bytes(cells.get_statistics().memory_bytes as u64)
 }
 
 /// Returns the row of `slot`, unless it is removed.

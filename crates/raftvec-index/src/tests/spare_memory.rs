@@ -54,3 +54,32 @@ fn purge_waits_for_the_memory_of_its_copy() {
         assert_eq!(fixture.index.get_purged_index(), expected_index);
     }
 }
+
+#[test]
+fn table_shrinks_only_once_its_copy_fits_and_keeps_its_graph_only_if_that_fits() {
+    for (spare_bytes, expected_records) in [
+        (200_000, RecordCoverage::None),
+        (1 << 20, RecordCoverage::All),
+    ] {
+        let mut generator = Generator::new(DIMENSION, 3);
+        SPARE_BYTES.set(1 << 20);
+        let mut fixture = build_without_spare_memory(&mut generator);
+        fixture.index.set_graph_threshold(1000);
+        fixture.append_vectors(generator.sample_clustered(1));
+        fixture.finish_maintenance();
+        let table = fixture.get_current_table();
+        assert!(table.state.lock().records == RecordCoverage::All);
+
+        SPARE_BYTES.set(10_000);
+        fixture.remove_rows((0..3000).step_by(2));
+        fixture.finish_maintenance();
+        assert_eq!(fixture.get_current_table().id, table.id);
+
+        // No further write schedules the tenant.
+        SPARE_BYTES.set(spare_bytes);
+        fixture.finish_maintenance();
+        assert_ne!(fixture.get_current_table().id, table.id);
+        assert!(fixture.get_current_table().state.lock().records == expected_records);
+        fixture.assert_recall(&generator.sample_clustered(50), 10, None);
+    }
+}
