@@ -59,6 +59,13 @@ impl Alternatives {
         (&self.path, ValueTest::In(self.values.clone()))
     }
 
+    pub(crate) fn remove_key_prefix(&mut self, prefix_bytes: usize) {
+        self.path.remove_prefix(prefix_bytes);
+        for operand in &mut self.operands {
+            operand.remove_key_prefix(prefix_bytes);
+        }
+    }
+
     pub(crate) fn matches(&self, subject: &impl FilterSubject) -> bool {
         let mut value_indexes = BTreeSet::new();
         self.path.visit_values(subject.get_payload(), |value| {

@@ -11,42 +11,29 @@ use crate::{ExactNumber, Result};
 pub struct ArrayElements {
     /// It ends with `[]`.
     key: String,
-    /// The JSON around an element that makes it the only one at `key`.
-    prefix: String,
-    suffix: String,
 }
 
 impl ArrayElements {
     pub(crate) fn new(key: &str) -> Result<Self> {
         let key = format!("{}[]", key.strip_suffix("[]").unwrap_or(key));
-        let (mut prefix, mut suffix) = (String::new(), String::new());
-        for (field, array_depth) in split_key(&key)? {
-            prefix += &format!(
-                "{{{}:{}",
-                serde_json::Value::from(field),
-                "[".repeat(array_depth)
-            );
-            suffix.insert_str(0, &format!("{}}}", "]".repeat(array_depth)));
-        }
-        Ok(Self {
-            key,
-            prefix,
-            suffix,
-        })
+        _ = split_key(&key)?;
+        Ok(Self { key })
     }
 
     pub(crate) fn get_key(&self) -> &str {
         &self.key
     }
 
-    /// Returns whether `test` holds for a payload that has only one of the elements. The conditions
-    /// on an element therefore have absolute keys, to which indexes and the type UUID apply.
+    /// Like [`PayloadPath::remove_prefix`](crate::PayloadPath::remove_prefix).
+    pub(crate) fn remove_prefix(&mut self, prefix_bytes: usize) {
+        self.key.drain(..prefix_bytes);
+    }
+
+    /// Returns whether `test` holds for the text of one of the elements.
     pub(crate) fn has_match(&self, payload: &[u8], test: impl Fn(&[u8]) -> bool) -> bool {
         let mut is_match = false;
         JsonScanner::new(payload, false).visit_value_texts(&self.key, &mut |text| {
-            is_match = is_match
-                || text.starts_with(b"{")
-                    && test(&[self.prefix.as_bytes(), text, self.suffix.as_bytes()].concat());
+            is_match = is_match || text.starts_with(b"{") && test(text);
         });
         is_match
     }

@@ -37,6 +37,7 @@ mod predicate;
 mod projection;
 mod query_tree;
 mod refusal_counts;
+mod selected_paths;
 pub mod shard_sizing;
 pub mod sharding;
 mod slice_exclusion;

@@ -120,6 +120,12 @@ impl PayloadPath {
         &self.fields
     }
 
+    /// Makes a strict path relative to the objects at its first `prefix_bytes`, which end with a dot.
+    pub(crate) fn remove_prefix(&mut self, prefix_bytes: usize) {
+        debug_assert!(self.is_strict);
+        self.fields.drain(..prefix_bytes);
+    }
+
     /// Returns the path whose values `conversion` replaces.
     #[must_use]
     pub fn with_conversion(mut self, conversion: Conversion) -> Self {

@@ -26,6 +26,10 @@ pub trait FilterSubject {
     fn get_payload(&self) -> &[u8];
     /// Returns whether the item has a vector of `generation`.
     fn has_vector(&self, generation: &str) -> bool;
+    /// Returns whether a condition may parse `byte_count` more bytes. Otherwise the result is arbitrary.
+    fn admit_parsing(&self, _byte_count: usize) -> bool {
+        true
+    }
 }
 
 /// A validated filter.
@@ -122,7 +126,7 @@ pub enum Condition {
     AnyText(PayloadPath, TextTest),
     /// At least this many operands hold.
     MinShould(usize, Vec<Self>),
-    /// The operand holds for one of the elements.
+    /// The operand, whose keys are relative to an element, holds for one of the elements.
     Nested(ArrayElements, Box<Self>),
     /// The size of some value at the strict path is in the range.
     ValuesCount(PayloadPath, RangeInclusive<ExactNumber>),
@@ -181,13 +185,36 @@ impl Condition {
                 let matches = conditions.iter().filter(|inner| inner.matches(subject));
                 matches.take(*min_count).count() == *min_count
             }
-            Self::Nested(elements, condition) => elements
-                .has_match(subject.get_payload(), |payload| {
-                    condition.matches(&ElementPayload(payload))
-                }),
+            Self::Nested(elements, condition) => {
+                elements.has_match(subject.get_payload(), |payload| {
+                    subject.admit_parsing(payload.len())
+                        && condition.matches(&ElementPayload {
+                            payload,
+                            parent: subject,
+                        })
+                })
+            }
             Self::ValuesCount(path, range) => {
                 has_value_count(subject.get_payload(), path.get_fields(), range)
             }
+        }
+    }
+
+    /// Makes the keys of a nested condition relative to its element.
+    pub(crate) fn remove_key_prefix(&mut self, prefix_bytes: usize) {
+        match self {
+            Self::And(operands) | Self::Or(operands) | Self::MinShould(_, operands) => {
+                for operand in operands {
+                    operand.remove_key_prefix(prefix_bytes);
+                }
+            }
+            Self::Alternatives(alternatives) => alternatives.remove_key_prefix(prefix_bytes),
+            Self::Not(operand) => operand.remove_key_prefix(prefix_bytes),
+            Self::AnyValue(path, _) | Self::AnyText(path, _) | Self::ValuesCount(path, _) => {
+                path.remove_prefix(prefix_bytes);
+            }
+            Self::Nested(elements, _) => elements.remove_prefix(prefix_bytes),
+            Self::HasId(_) | Self::InIdSlices(_) | Self::HasVector(_) => {}
         }
     }
 
@@ -205,7 +232,10 @@ impl Condition {
 }
 
 /// The subject of a nested condition, which tests only the payload.
-struct ElementPayload<'a>(&'a [u8]);
+struct ElementPayload<'a> {
+    payload: &'a [u8],
+    parent: &'a dyn FilterSubject,
+}
 
 impl FilterSubject for ElementPayload<'_> {
     fn get_id(&self) -> ItemId {
@@ -213,7 +243,14 @@ impl FilterSubject for ElementPayload<'_> {
     }
 
     fn get_payload(&self) -> &[u8] {
-        self.0
+        match self.admit_parsing(self.payload.len()) {
+            true => self.payload,
+            false => &[],
+        }
+    }
+
+    fn admit_parsing(&self, byte_count: usize) -> bool {
+        self.parent.admit_parsing(byte_count)
     }
 
     fn has_vector(&self, _: &str) -> bool {
@@ -416,13 +453,14 @@ impl Compiler<'_> {
         let filter = require_field("nested filter", nested.filter.as_deref())?;
         let outer_prefix =
             std::mem::replace(&mut self.key_prefix, format!("{}.", elements.get_key()));
-        let condition = self.compile_filter(filter, depth, true)?;
-        self.key_prefix = outer_prefix;
+        let mut condition = self.compile_filter(filter, depth, true)?;
+        let prefix_bytes = std::mem::replace(&mut self.key_prefix, outer_prefix).len();
         let mut operands = Vec::new();
         // Copies at each level would multiply the memory of deeply nested value lists.
         if self.key_prefix.is_empty() {
             operands = condition.list_required_tests();
         }
+        condition.remove_key_prefix(prefix_bytes);
         operands.push(Condition::Nested(elements, Box::new(condition)));
         Ok(Condition::And(operands))
     }

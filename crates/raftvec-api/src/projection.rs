@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use crate::json_scanner::JsonScanner;
 use crate::limits::{MAX_KEY_BYTES, MAX_SELECTED_KEY_COUNT};
+use crate::selected_paths::{SelectedPaths, find_suffix, split_first_field};
 use crate::validation::check_range;
 use crate::{
     CLUSTER_VERSION_4, Error, KeySelection, MAX_CLUSTER_VERSION, PayloadPath, Projection, Result,
@@ -39,8 +40,7 @@ impl Projection {
     ) -> Cow<'a, [u8]> {
         let selected = self.payload_keys.as_ref().and_then(|selection| {
             let parent_keys = selection.parent_keys.iter().filter(|_| selection.exclude);
-            let paths =
-                Vec::from_iter(selection.keys.iter().chain(parent_keys).map(String::as_str));
+            let paths = selection.keys.iter().chain(parent_keys).map(String::as_str);
             let mode = match selection.exclude {
                 true => Mode::Exclude {
                     retained_path: &selection.retained_key,
@@ -48,9 +48,26 @@ impl Projection {
                 false => Mode::Include,
             };
             let is_strict = selection.has_strict_keys && format_version >= CLUSTER_VERSION_4;
-            Pruner { is_strict }.prune_value(payload.trim_ascii(), &paths, mode)
+            prune_value(
+                payload.trim_ascii(),
+                &SelectedPaths::new(paths, is_strict),
+                mode,
+            )
         });
         selected.map_or(payload.into(), Cow::Owned)
+    }
+
+    /// Estimates the time of [`Self::select_payload`] on `payload_bytes`.
+    pub fn estimate_selection_ns(&self, payload_bytes: usize) -> usize {
+        const PATH_NS: usize = 100;
+        payload_bytes + self.count_payload_keys() * PATH_NS
+    }
+
+    fn count_payload_keys(&self) -> usize {
+        let selection = self.payload_keys.as_ref();
+        selection.map_or(0, |selection| {
+            selection.keys.len() + selection.parent_keys.len()
+        })
     }
 
     /// Extends the selected part of the payload by the values at `path`.
@@ -70,12 +87,9 @@ impl Projection {
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
-        let key_count = self.payload_keys.as_ref().map_or(0, |selection| {
-            selection.keys.len() + selection.parent_keys.len()
-        });
         check_range(
             "number of payload_keys",
-            key_count,
+            self.count_payload_keys(),
             0..=MAX_SELECTED_KEY_COUNT,
         )?;
         let mut keys = self
@@ -88,15 +102,6 @@ impl Projection {
             self.generations.len(),
             0..=MAX_SELECTED_KEY_COUNT,
         )
-    }
-}
-
-/// Splits a path after its first field name, which may be quoted.
-fn split_first_field(path: &str) -> Option<(&str, &str)> {
-    match path.strip_prefix('"') {
-        Some(quoted) => quoted.split_once('"'),
-        None => Some(path.split_at(path.find(['.', '[', ']', '"']).unwrap_or(path.len())))
-            .filter(|(field, _)| !field.is_empty()),
     }
 }
 
@@ -124,82 +129,65 @@ enum Mode<'a> {
     },
 }
 
-struct Pruner {
-    /// Paths enter an array only at `[]`.
-    is_strict: bool,
+/// Keeps only, or removes, the values at `paths`. Returns `None` unless `json` is an object or an array.
+fn prune_value(json: &[u8], paths: &SelectedPaths<'_>, mode: Mode<'_>) -> Option<Vec<u8>> {
+    let members = JsonScanner::new(json, false).iter_members()?;
+    let (mut output, end) = match json[0] {
+        b'[' => (vec![b'['], b']'),
+        _ => (vec![b'{'], b'}'),
+    };
+    for (name, value) in members {
+        let name = name.as_deref();
+        let prune = |suffixes: &SelectedPaths<'_>| prune_member(name, value, suffixes, mode);
+        let Some(value) = paths.visit_member(name, prune) else {
+            continue;
+        };
+        if let Some(name) = name {
+            serde_json::to_writer(&mut output, name).ok()?;
+            output.push(b':');
+        }
+        output.extend(&*value);
+        output.push(b',');
+    }
+    output.pop_if(|byte| *byte == b',');
+    output.push(end);
+    Some(output)
 }
 
-impl Pruner {
-    /// Keeps only, or removes, the values at the dotted `paths`. Returns `None` unless `json` is an
-    /// object or an array.
-    fn prune_value(&self, json: &[u8], paths: &[&str], mode: Mode<'_>) -> Option<Vec<u8>> {
-        let members = JsonScanner::new(json, false).iter_members()?;
-        let (mut output, end) = match json[0] {
-            b'[' => (vec![b'['], b']'),
-            _ => (vec![b'{'], b'}'),
-        };
-        for (name, value) in members {
-            let Some(value) = self.prune_member(name.as_deref(), value, paths, mode) else {
-                continue;
-            };
-            if let Some(name) = name {
-                serde_json::to_writer(&mut output, &name).ok()?;
-                output.push(b':');
+/// Returns what remains of the field `name`, or of an array's element. `suffixes` are relative to it,
+/// and `mode` to its parent.
+fn prune_member<'a>(
+    name: Option<&str>,
+    value: &'a [u8],
+    suffixes: &SelectedPaths<'_>,
+    mode: Mode<'_>,
+) -> Option<Cow<'a, [u8]>> {
+    let (is_strict, is_listed) = (suffixes.is_strict, suffixes.has_empty_path);
+    let prune = |paths: &SelectedPaths<'_>, mode| prune_value(value, paths, mode).map(Cow::Owned);
+    let Mode::Exclude { retained_path } = mode else {
+        return match suffixes.is_empty() {
+            true => None,
+            false if is_listed => Some(value.into()),
+            // As in Qdrant, a scalar remains where a strict path expects an object or an array.
+            false => {
+                prune(suffixes, mode).or((is_strict || name.is_none()).then_some(value.into()))
             }
-            output.extend(&*value);
-            output.push(b',');
-        }
-        output.pop_if(|byte| *byte == b',');
-        output.push(end);
-        Some(output)
-    }
-
-    /// Returns what remains of the field `name`, or of an array's element. `paths` are relative to
-    /// its parent.
-    fn prune_member<'a>(
-        &self,
-        name: Option<&str>,
-        value: &'a [u8],
-        paths: &[&str],
-        mode: Mode<'_>,
-    ) -> Option<Cow<'a, [u8]>> {
-        let suffixes = Vec::from_iter(paths.iter().filter_map(|path| self.find_suffix(path, name)));
-        let is_listed = suffixes.contains(&"");
-        let prune = |paths: &[&str], mode| self.prune_value(value, paths, mode).map(Cow::Owned);
-        let Mode::Exclude { retained_path } = mode else {
-            return match suffixes[..] {
-                [] => None,
-                _ if is_listed => Some(value.into()),
-                // As in Qdrant, a scalar remains where a strict path expects an object or an array.
-                _ => prune(&suffixes, mode)
-                    .or((self.is_strict || name.is_none()).then_some(value.into())),
-            };
         };
-        let retained_suffix = Some(retained_path)
-            .filter(|path| !path.is_empty())
-            .and_then(|path| self.find_suffix(path, name));
-        match retained_suffix {
-            Some("") => Some(value.into()),
-            _ if suffixes.is_empty() => Some(value.into()),
-            _ if is_listed => prune(&[retained_suffix?], Mode::Include),
-            _ => {
-                let retained_path = retained_suffix.unwrap_or_default();
-                prune(&suffixes, Mode::Exclude { retained_path }).or(Some(value.into()))
-            }
+    };
+    let retained_suffix = Some(retained_path)
+        .filter(|path| !path.is_empty())
+        .and_then(|path| find_suffix(path, name, is_strict));
+    match retained_suffix {
+        Some("") => Some(value.into()),
+        _ if suffixes.is_empty() => Some(value.into()),
+        _ if is_listed => prune(
+            &SelectedPaths::new([retained_suffix?], is_strict),
+            Mode::Include,
+        ),
+        _ => {
+            let retained_path = retained_suffix.unwrap_or_default();
+            prune(suffixes, Mode::Exclude { retained_path }).or(Some(value.into()))
         }
-    }
-
-    /// Returns the rest of `path` within the field `name` or an array's element, if it leads there.
-    fn find_suffix<'p>(&self, path: &'p str, name: Option<&str>) -> Option<&'p str> {
-        let suffix = match name {
-            None if self.is_strict => path.strip_prefix("[]")?,
-            None => path,
-            Some(name) => match split_first_field(path).filter(|(field, _)| *field == name)? {
-                (_, suffix) if self.is_strict => suffix,
-                (_, suffix) => suffix.trim_start_matches("[]"),
-            },
-        };
-        Some(suffix.strip_prefix('.').unwrap_or(suffix))
     }
 }
 
@@ -228,6 +216,31 @@ mod tests {
             r#"{"a":{"b":1},"list":[{"x":1},7],"z":123456789012345678901234}"#
         );
         assert_eq!(select(true), r#"{"a":{"c":2},"ab":3,"list":[{"y":2},7]}"#);
+    }
+
+    /// Testing each of the paths for each of the members would take a minute.
+    #[test]
+    fn selection_of_many_keys_from_many_members_ends() {
+        let element = |index| format!(r#"{{"x":{{"k{}":1,"y":2}}}}"#, index % 8_000);
+        let elements = Vec::from_iter((0..200_000).map(element)).join(",");
+        let payload = format!(r#"{{"a":[{elements}]}}"#);
+        for has_strict_keys in [false, true] {
+            let projection = Projection {
+                payload_keys: Some(KeySelection {
+                    keys: Vec::from_iter((0..8_000).map(|index| format!("a[].x.k{index}"))),
+                    has_strict_keys,
+                    ..KeySelection::default()
+                }),
+                ..Projection::new(true, false)
+            };
+            let (payload, (sender, receiver)) = (payload.clone(), std::sync::mpsc::channel());
+            std::thread::spawn(move || {
+                let expected = payload.replace(r#","y":2"#, "");
+                sender.send(projection.select_payload(payload.as_bytes()) == expected.as_bytes())
+            });
+            let timeout = std::time::Duration::from_secs(20);
+            assert_eq!(receiver.recv_timeout(timeout), Ok(true));
+        }
     }
 
     #[test]

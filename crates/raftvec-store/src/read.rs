@@ -430,7 +430,7 @@ impl View {
         };
         if projection.payload {
             let payload = &self.items.get_payload(location);
-            check_deadline(deadline, payload.len())?;
+            check_deadline(deadline, projection.estimate_selection_ns(payload.len()))?;
             let payload = projection.select_payload_for_version(payload, self.format_version);
             if buffer.capacity() < payload.len() {
                 *buffer = BytesMut::with_capacity(payload.len().max(PAYLOAD_BUFFER_BYTES));

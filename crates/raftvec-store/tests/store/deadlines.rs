@@ -85,3 +85,34 @@ fn long_list_of_pairs_has_the_same_matches_with_and_without_indexes() {
         replica.finish_maintenance();
     }
 }
+
+/// Without a check for each element, the count would evaluate a billion conditions.
+#[test]
+fn nested_filter_stops_at_its_deadline_within_one_item() {
+    let mut replica = Replica::new(&["v1"]);
+    let payload = format!(r#"{{"list":[{}]}}"#, ["{}"; 300_000].join(","));
+    replica.write(upsert_items([Item {
+        payload: payload.into(),
+        ..create_item(0_u64, 0, &["v1"])
+    }]));
+    let conditions = (0..4_000).map(|index| Filter::match_any(format!("key{index}"), [1]));
+    let nested = NestedCondition {
+        key: "list".into(),
+        filter: Some(Filter::or(conditions).into()),
+    };
+    let filter = Some(Filter {
+        kind: Some(filter::Kind::Nested(nested.into())),
+        ..Filter::default()
+    });
+    let request = ReadRequest {
+        target: replica.target.clone(),
+        operation: Some(Read::Count(Count { filter })),
+        ..ReadRequest::default()
+    };
+    let initial_time = raftvec_priority::get_thread_cpu_time();
+    let deadline = Deadline::at(Instant::now() + Duration::from_millis(50));
+    let error = replica.shard.read_until(&request, &deadline).unwrap_err();
+    assert_eq!(error.code(), ErrorCode::DeadlineExceeded, "{error}");
+    let cpu_time = raftvec_priority::get_thread_cpu_time() - initial_time;
+    assert!(cpu_time < Duration::from_secs(2), "{cpu_time:?}");
+}
