@@ -292,6 +292,13 @@ impl View {
         ))
     }
 
+    /// Returns the sum of [`Table::total_appended_bytes`](crate::rows::Table::total_appended_bytes).
+    pub fn get_appended_bytes(&self) -> u64 {
+        let generations = self.generations.iter();
+        let vector_bytes = generations.map(|generation| generation.vectors.total_appended_bytes);
+        self.items.total_appended_bytes + vector_bytes.sum::<u64>()
+    }
+
     /// Tests the live item at `location` without any index. The result is arbitrary after `deadline`.
     pub fn matches_item(
         &self,
@@ -333,6 +340,12 @@ impl FilterSubject for StoredItem<'_> {
         } else {
             &[]
         }
+    }
+
+    fn admit_parsing(&self, byte_count: usize) -> bool {
+        /// The start of a scan.
+        const CONDITION_NS: usize = 20;
+        self.deadline.admit_work(byte_count + CONDITION_NS)
     }
 
     fn has_vector(&self, name: &str) -> bool {

@@ -25,7 +25,7 @@ pub(crate) fn list_published_files(repository: &Repository) -> BTreeSet<FileRef>
 
 impl<R: Record> Segment<R> {
     /// Returns whether no read of the segment needs a file.
-    pub(super) fn is_in_memory(&self) -> bool {
+    pub fn is_in_memory(&self) -> bool {
         match self.load_storage().as_deref().map(Arc::as_ref) {
             None | Some(Storage::Memory(_)) => true,
             Some(Storage::File(_)) => false,
@@ -33,7 +33,7 @@ impl<R: Record> Segment<R> {
         }
     }
 
-    pub(super) fn has_sources(&self) -> bool {
+    pub fn has_sources(&self) -> bool {
         (self.load_storage()).is_some_and(|storage| matches!(**storage, Storage::Sources(_)))
     }
 
@@ -131,9 +131,9 @@ impl<R: Record> Table<R> {
             }
             load_segments();
         });
-        let mut compacted = segments.filter(|segment| segment.has_sources());
+        let mut compacted = segments.filter(|segment| segment.can_replace_sources());
         loaded_count.into_inner() > 0
-            || compacted.any(|segment| segment.is_in_memory() && segment.cache_data().is_ok())
+            || compacted.any(|segment| segment.is_in_memory() && segment.replace_sources())
     }
 
     /// Makes segments read their files until `excess_bytes` of memory are released. Compacted

@@ -142,7 +142,11 @@ impl<R: Record> Table<R> {
             );
         }
         let replacement = (!rows.is_empty())
-            .then(|| TableSegment::new(Segment::merge_rows(&rows), Liveness::default()));
+            .then(|| Segment::merge_rows(&rows, &self.file_access))
+            .map(|merged| TableSegment::new(merged, Liveness::default()));
+        self.total_replaced_bytes += (sources.iter())
+            .map(|source| source.rows.get_total_bytes() as u64)
+            .sum::<u64>();
         let old_segments = self
             .segments
             .splice(segment_indexes.clone(), replacement)

@@ -1,17 +1,45 @@
-//! Segments that keep only their rows' keys in memory, and the rest of the data in their files.
+//! Segments that keep only their rows' keys in memory, and the rest of the data in their files or in
+//! the segments that compaction replaced.
 //!
 //! Filters read that data in too many places for each to handle an error. A failed read therefore
 //! gives a substitute and marks the table's [`FileAccess`], which every result is checked against.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use raftvec_snapshot::{Repository, Result};
+use raftvec_snapshot::Repository;
 
 use super::row_data::RowData;
 use super::storage::{FileData, Storage};
 use super::{Column, FileAccess, Record, Segment, read_rows};
+
+/// The part of a segment's data that stays in memory.
+#[derive(Clone)]
+pub(super) struct KeyData {
+    /// The start of each row's data.
+    pub rows: RowData,
+    access: FileAccess,
+}
+
+impl KeyData {
+    /// `rows` are segments and offsets.
+    pub fn copy_keys<'a, R: Record>(
+        rows: impl Iterator<Item = (&'a Segment<R>, usize)> + Clone,
+        access: &FileAccess,
+    ) -> Self {
+        let keys = rows.map(|(segment, offset)| {
+            // Only a forged file has a shorter row, and the restore then rejects it.
+            let key_bytes = segment.get_record(offset).get_key_bytes();
+            (segment.get_resident_data(offset).get(..key_bytes)).unwrap_or_default()
+        });
+        let mut rows = RowData::new(Column::with_capacity(keys.clone().map(<[u8]>::len).sum()));
+        for (offset, key) in keys.enumerate() {
+            rows.push(offset, &[key]);
+        }
+        let access = access.clone();
+        Self { rows, access }
+    }
+}
 
 impl<R: Record> Segment<R> {
     /// Returns an equal segment that reads its data from its file, unless it is unsealed or unsaved.
@@ -30,15 +58,8 @@ impl<R: Record> Segment<R> {
         let (mut segment, _) = Self::parse_metadata(metadata, *file).ok()?;
         segment.data = RowData::without_bytes(self.get_data_length(0)).with_ends(segment.data.ends);
         segment.set_storage(Storage::File(data));
-        let key_bytes = self.iter_records().map(|record| record.get_key_bytes());
-        let mut key_data = RowData::new(Column::with_capacity(key_bytes.sum()));
-        for (offset, record) in self.iter_records().enumerate() {
-            key_data.push(
-                offset,
-                &[self.data.get(offset).get(..record.get_key_bytes())?],
-            );
-        }
-        segment.key_data = Some(key_data);
+        let rows = (0..self.get_row_count()).map(|offset| (self, offset));
+        segment.key_data = Some(KeyData::copy_keys(rows, access));
         Some(segment)
     }
 
@@ -50,35 +71,16 @@ impl<R: Record> Segment<R> {
     #[inline]
     pub fn get_data_after_key(&self, offset: usize) -> Cow<'_, [u8]> {
         let key_bytes = self.get_record(offset).get_key_bytes();
-        if self.is_data_resident() {
+        let Some(keys) = &self.key_data else {
             return Cow::Borrowed(&self.data.get(offset)[key_bytes..]);
-        }
+        };
         let mut bytes = Vec::new();
-        if self.get_data_length(offset) > key_bytes {
-            let visit = &mut |data: &[u8]| bytes.extend_from_slice(&data[key_bytes..]);
-            self.record_failure(read_rows(&[(self, offset)], visit));
+        let visit = &mut |data: &[u8]| bytes.extend_from_slice(&data[key_bytes..]);
+        if self.get_data_length(offset) > key_bytes
+            && let Err(error) = read_rows(&[(self, offset)], visit)
+        {
+            keys.access.record_failure(&error);
         }
         Cow::Owned(bytes)
-    }
-
-    /// Returns the data of all rows, which is zeros after a failure.
-    pub(super) fn load_all_data(&self) -> Cow<'_, RowData> {
-        let storage = self.load_storage();
-        let Some(Storage::File(file)) = storage.as_deref().map(Arc::as_ref) else {
-            return Cow::Borrowed(&self.data);
-        };
-        let mut data = self.data.clone();
-        data.bytes = (self.record_failure(file.load_column(self.get_data_bytes())))
-            .unwrap_or_else(|| Column::from_slice(&vec![0; self.get_data_bytes()]));
-        Cow::Owned(data)
-    }
-
-    fn record_failure<T>(&self, result: Result<T>) -> Option<T> {
-        if let Err(error) = &result
-            && let Some(Storage::File(file)) = self.load_storage().as_deref().map(Arc::as_ref)
-        {
-            file.access.record_failure(error);
-        }
-        result.ok()
     }
 }

@@ -7,6 +7,7 @@ mod column_file;
 mod compaction;
 mod keyed_file;
 mod liveness;
+mod merge;
 mod record_column;
 mod row_data;
 mod row_numbers;

@@ -75,15 +75,21 @@ impl RowData {
         for part in parts.iter().filter(|part| !part.is_empty()) {
             self.bytes.extend_from_slice(part);
         }
-        let length = self.bytes.len() - start;
+        self.push_length(offset, self.bytes.len() - start);
+    }
+
+    /// Like [`Self::push`], for a row whose data is elsewhere.
+    #[inline]
+    pub(super) fn push_length(&mut self, offset: usize, length: usize) {
         if offset == 0 {
             self.first_row_bytes = length;
         } else if self.get_uniform_length() != Some(length) {
+            let end = self.get_start(offset) + length;
             for earlier_offset in self.ends.len()..offset {
                 self.ends
                     .push(((earlier_offset + 1) * self.first_row_bytes) as u32);
             }
-            self.ends.push(self.bytes.len() as u32);
+            self.ends.push(end as u32);
         }
     }
 

@@ -8,12 +8,13 @@ use raftvec_snapshot::FileRef;
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::MetadataChecksum;
 use super::column::Column;
+use super::keyed_file::KeyData;
 use super::record_column::RecordColumn;
 use super::row_data::RowData;
 use super::row_numbers::RowNumbers;
 use super::storage::Storage;
-use super::{MetadataChecksum, ParseResult, ensure};
 
 /// The fixed-size part of a row: up to three 64-bit words.
 pub(crate) trait Record: Pod + Send + Sync {
@@ -52,8 +53,8 @@ pub(crate) struct Segment<R> {
     pub data: RowData,
     /// Holds the data instead, if the segment is sealed and [`Record::IS_EVICTABLE`], or has `key_data`.
     pub(super) storage: Option<Arc<ArcSwap<Storage<R>>>>,
-    /// The start of each row's data, if the rest is only in the file. See [`Self::leave_data_in_file`].
-    pub(super) key_data: Option<RowData>,
+    /// Set if the data of a record that is not [`Record::IS_EVICTABLE`] is in `storage`.
+    pub(super) key_data: Option<KeyData>,
     /// Row offsets in key order. Empty until the segment is sealed, and if records have no key.
     pub key_order: Column<u16>,
     /// A sealed segment never changes.
@@ -83,51 +84,6 @@ impl<R: Record> Segment<R> {
         }
     }
 
-    /// Returns a sealed segment with the rows of `sources` that have `row_numbers`.
-    pub fn from_selected_rows(sources: Vec<Self>, row_numbers: &[u64]) -> ParseResult<Self> {
-        ensure!(
-            (1..=R::MAX_SEGMENT_ROW_COUNT).contains(&row_numbers.len())
-                && row_numbers.is_sorted_by(|left, right| left < right),
-            "row_numbers are not 1 to {} ascending numbers",
-            R::MAX_SEGMENT_ROW_COUNT
-        );
-        let sources = Vec::from_iter(sources.into_iter().map(Arc::new));
-        let rows = row_numbers.iter().map(|&row_number| {
-            find_row(&sources, row_number)
-                .ok_or_else(|| format!("no source file has row_number={row_number}"))
-        });
-        Ok(Self::merge_rows(&rows.collect::<ParseResult<Vec<_>>>()?))
-    }
-
-    /// Returns a sealed segment with `rows`, each a segment and an offset, which must not be empty.
-    /// It does not read evictable data.
-    pub(super) fn merge_rows(rows: &[(&Arc<Self>, usize)]) -> Self {
-        let row_bytes = |&(source, offset): &(&Arc<Self>, usize)| source.get_data_length(offset);
-        let runs = rows.chunk_by(|left, right| Arc::ptr_eq(left.0, right.0));
-        let copied_rows = rows.iter().filter(|_| !R::IS_EVICTABLE);
-        let data = Column::with_capacity(copied_rows.map(row_bytes).sum());
-        let mut merged = Self::with_capacity(rows.len(), data);
-        for run in runs.clone() {
-            let source = run[0].0;
-            let data = (!R::IS_EVICTABLE).then(|| source.load_all_data());
-            for &(_, offset) in run {
-                if let Some(data) = &data {
-                    merged
-                        .data
-                        .push(merged.get_row_count(), &[data.get(offset)]);
-                }
-                merged.push_record(source.row_numbers.get(offset), source.get_record(offset));
-                merged.checksums.push(source.checksums[offset]);
-            }
-        }
-        merged.seal();
-        if R::IS_EVICTABLE {
-            merged.data = RowData::without_bytes(row_bytes(&rows[0]));
-            merged.set_storage(Storage::from_sources(runs.map(|run| run[0].0)));
-        }
-        merged
-    }
-
     pub fn get_row_count(&self) -> usize {
         self.row_numbers.len()
     }
@@ -150,7 +106,8 @@ impl<R: Record> Segment<R> {
     /// must not be [`Record::IS_EVICTABLE`].
     #[inline]
     pub fn get_resident_data(&self, offset: usize) -> &[u8] {
-        self.key_data.as_ref().unwrap_or(&self.data).get(offset)
+        let keys = self.key_data.as_ref();
+        keys.map_or(&self.data, |keys| &keys.rows).get(offset)
     }
 
     pub fn get_data_length(&self, offset: usize) -> usize {
@@ -185,7 +142,7 @@ impl<R: Record> Segment<R> {
     }
 
     #[inline]
-    fn push_record(&mut self, row_number: u64, record: R) {
+    pub(super) fn push_record(&mut self, row_number: u64, record: R) {
         let is_predicted = R::predict_record(row_number)
             .is_some_and(|predicted| bytemuck::bytes_of(&predicted) == bytemuck::bytes_of(&record));
         if !self.records.is_empty() {

@@ -105,7 +105,7 @@ impl<R: Record> Segment<R> {
         }
         let handle = repository.write_file(&parts)?;
         (self.file).get_or_init(|| (handle.file_ref(), MetadataChecksum::compute(&metadata)));
-        if self.has_sources() && self.is_in_memory() {
+        if self.is_in_memory() && self.can_replace_sources() {
             self.replace_storage(Storage::Memory(data));
         }
         Ok(handle)

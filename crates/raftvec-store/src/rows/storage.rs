@@ -27,19 +27,6 @@ pub(super) enum Storage<R> {
     Sources(Vec<Arc<Segment<R>>>),
 }
 
-impl<R: Record> Storage<R> {
-    pub fn from_sources<'a>(segments: impl Iterator<Item = &'a Arc<Segment<R>>>) -> Self {
-        let mut sources = Vec::new();
-        for segment in segments {
-            match segment.load_storage().as_deref().map(Arc::as_ref) {
-                Some(Self::Sources(earlier)) => sources.extend_from_slice(earlier),
-                _ => sources.push(segment.clone()),
-            }
-        }
-        Self::Sources(sources)
-    }
-}
-
 /// The state of the reads from one table's files. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct FileAccess(Arc<(AtomicUsize, OnceLock<String>)>);

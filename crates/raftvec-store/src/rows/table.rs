@@ -132,6 +132,8 @@ pub(crate) struct Table<R> {
     /// Size of the rows that were appended since the table was created or loaded. It differs
     /// between replicas.
     pub total_appended_bytes: u64,
+    /// Likewise for the segments that compaction has replaced.
+    pub total_replaced_bytes: u64,
     /// Shared by all clones.
     pub file_access: FileAccess,
 }
@@ -147,6 +149,7 @@ impl<R: Record> Table<R> {
             segment_bytes,
             appended_bytes: 0,
             total_appended_bytes: 0,
+            total_replaced_bytes: 0,
             file_access: FileAccess::default(),
         }
     }
@@ -185,6 +188,7 @@ impl<R: Record> Table<R> {
             segment_bytes,
             appended_bytes: 0,
             total_appended_bytes: 0,
+            total_replaced_bytes: 0,
             file_access,
         })
     }

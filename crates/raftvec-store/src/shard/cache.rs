@@ -7,8 +7,10 @@ use raftvec_api::read_request::Operation;
 use raftvec_snapshot::Repository;
 
 use super::Shard;
+use super::apply_memory::MemoryPermit;
 use crate::generation::Generation;
-use crate::rows::list_published_files;
+use crate::item::ItemRecord;
+use crate::rows::{Segment, list_published_files};
 
 impl Shard {
     /// Returns whether `request` may read vectors or payloads that are not in memory.
@@ -83,45 +85,63 @@ impl Shard {
             };
             has_released_files |= generation.vectors.evict_segments(repository, excess_bytes);
         }
-        if has_released_files && let Err(error) = repository.collect_garbage() {
-            tracing::warn!(%error, "removing compacted vector files failed");
+        if has_released_files {
+            remove_released_files(repository);
         }
     }
 
-    /// Drops the payloads of the published snapshot's segments from memory, if the configuration
-    /// asks for that.
+    /// Frees the item segments that compaction has replaced, and drops the payloads of the published
+    /// snapshot's segments from memory if the configuration asks for that. Call it periodically.
     pub fn evict_payloads(&self, repository: &Repository) {
         if self.config.keeps_payloads_on_disk {
             self.force_payload_eviction(repository);
+        } else {
+            self.evict_merged_payloads(repository, 0);
         }
+        self.release_item_sources(MemoryPermit::acquire_for_copy);
     }
 
     /// Like [`Self::evict_payloads`], whatever the configuration.
     pub fn force_payload_eviction(&self, repository: &Repository) {
-        let items = self.published_view.load().items.clone();
+        self.evict_merged_payloads(repository, usize::MAX);
         let published_files = std::cell::LazyCell::new(|| list_published_files(repository));
-        for (index, segment) in items
-            .segments
-            .iter()
-            .map(|segment| &segment.rows)
-            .enumerate()
-        {
-            if segment.is_sealed
+        let is_saved = |segment: &Segment<ItemRecord>| {
+            segment.is_sealed
                 && segment.is_data_resident()
-                && segment
-                    .get_file()
-                    .is_some_and(|file| published_files.contains(&file))
+                && (segment.get_file()).is_some_and(|file| published_files.contains(&file))
+        };
+        let items = self.published_view.load().items.clone();
+        for segment in items.segments.iter().map(|segment| &segment.rows) {
+            if is_saved(segment)
                 && let Some(replacement) =
                     segment.leave_data_in_file(repository, &items.file_access)
             {
-                let mut state = self.state.write();
-                if let Some(current) = state.view.items.segments.get_mut(index)
-                    && Arc::ptr_eq(&current.rows, segment)
-                {
-                    current.rows = Arc::new(replacement);
-                    self.publish_and_retire_view(&mut state);
-                }
+                self.replace_item_segment(segment, replacement);
             }
+        }
+    }
+
+    /// Makes the saved item segments that compaction has merged read their own files: all that depend on
+    /// other files, and up to `excess_bytes` of those in memory.
+    fn evict_merged_payloads(&self, repository: &Repository, mut excess_bytes: usize) {
+        let view = self.published_view.load_full();
+        if view.items.evict_segments(repository, &mut excess_bytes) {
+            drop(view);
+            remove_released_files(repository);
+        }
+    }
+
+    /// `replacement` must have the rows of `segment`. It has no effect if compaction has replaced that.
+    pub(super) fn replace_item_segment(
+        &self,
+        segment: &Arc<Segment<ItemRecord>>,
+        replacement: Segment<ItemRecord>,
+    ) {
+        let mut state = self.state.write();
+        let mut segments = state.view.items.segments.iter_mut();
+        if let Some(current) = segments.find(|current| Arc::ptr_eq(&current.rows, segment)) {
+            current.rows = Arc::new(replacement);
+            self.publish_and_retire_view(&mut state);
         }
     }
 
@@ -137,7 +157,9 @@ impl Shard {
         let mut item_segments = view.items.segments.iter().map(|segment| &segment.rows);
         self.get_cached_vector_bytes() > 0
             || self.config.keeps_payloads_on_disk
-                && item_segments.any(|segment| segment.is_sealed && segment.is_data_resident())
+                && item_segments.any(|segment| {
+                    segment.is_sealed && (segment.is_in_memory() || segment.has_sources())
+                })
     }
 
     /// Returns the size of the vectors in memory that [`Self::evict_vectors`] can drop once they are saved.
@@ -172,5 +194,11 @@ impl Shard {
         let mut generations = self.clone_generations(has_work);
         generations.sort_by_key(|generation| !generation.metadata.is_active_by_default);
         generations
+    }
+}
+
+fn remove_released_files(repository: &Repository) {
+    if let Err(error) = repository.collect_garbage() {
+        tracing::warn!(%error, "removing the files of compacted segments failed");
     }
 }

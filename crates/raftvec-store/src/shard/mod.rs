@@ -1,5 +1,6 @@
 //! The public state machine, which publishes the views that the writer produces to readers.
 
+mod apply_memory;
 mod cache;
 mod digest;
 mod index_sizes;

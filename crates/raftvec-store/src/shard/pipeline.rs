@@ -6,11 +6,11 @@ use raftvec_api::{ApplyError, ApplyErrorKind, GenerationSpec};
 use raftvec_index::Placement;
 
 use super::Shard;
+use super::apply_memory::ViewBudget;
 use crate::apply::{DecodedEntry, State, decode_entries};
 use crate::worker::Worker;
 
-/// A view is published at least this often, which bounds the wait of a get and the memory that
-/// the previous view keeps alive.
+/// A view is published at least this often, which bounds the wait of a get.
 const MAX_ENTRIES_PER_VIEW: usize = 1024;
 /// Entries pass between the threads of the pipeline in groups, which amortizes waking them.
 const ENTRIES_PER_GROUP: usize = 32;
@@ -20,6 +20,8 @@ const INDEXER_COUNT: usize = 2;
 const MIN_PIPELINED_BYTES: usize = 256 << 10;
 /// Freeing this much memory takes a few milliseconds.
 const MIN_DEFERRED_DROP_BYTES: usize = 64 << 20;
+
+type Group = Vec<Result<DecodedEntry, ApplyError>>;
 
 impl Shard {
     /// Applies consecutive entries, each a log index and an encoded `ShardCommand`, or `None` for
@@ -47,12 +49,14 @@ impl Shard {
             let mut groups = decoder.map_ahead(entries.chunks(ENTRIES_PER_GROUP), |group| {
                 decode_entries(group, &generations)
             });
-            let mut results = Vec::with_capacity(entries.len());
+            let (mut results, mut remainder) = (Vec::with_capacity(entries.len()), None);
             while results.len() < entries.len() {
-                let view_groups = groups
-                    .by_ref()
+                let view_groups = (remainder.take().into_iter().chain(&mut groups))
                     .take(MAX_ENTRIES_PER_VIEW / ENTRIES_PER_GROUP);
-                self.apply_groups(view_groups, &indexers, placement, &mut results)?;
+                let budget = self.acquire_view_budget();
+                remainder =
+                    self.apply_groups(view_groups, &indexers, placement, &budget, &mut results)?;
+                self.release_replaced_data(budget);
             }
             Ok(results)
         });
@@ -72,38 +76,38 @@ impl Shard {
             .collect()
     }
 
-    /// Applies `groups` and publishes one view. Only the calling thread changes the rows, so the
-    /// pipeline does not affect the result.
+    /// Applies `groups` until `budget` is spent, publishes one view, and returns the rest of the last group
+    /// that it took. Only the calling thread changes the rows, so the pipeline does not affect the result.
     fn apply_groups<'scope>(
         &'scope self,
-        groups: impl Iterator<Item = Vec<Result<DecodedEntry, ApplyError>>>,
+        groups: impl Iterator<Item = Group>,
         indexers: &[Worker<'scope>; INDEXER_COUNT],
         placement: Placement,
+        budget: &ViewBudget,
         results: &mut Vec<Bytes>,
-    ) -> Result<(), ApplyError> {
+    ) -> Result<Option<Group>, ApplyError> {
         indexers[INDEXER_COUNT - 1].submit_task(|| self.remove_unreachable_rows());
         let mut state = self.state.write();
-        let mut outcome = Ok(());
+        let mut outcome = Ok(None);
         for (mut group, indexer) in groups.zip(indexers.iter().cycle()) {
-            outcome = group.iter_mut().try_for_each(|entry| {
-                let entry = entry.as_mut().map_err(|error| error.clone())?;
-                let previous_version = state.view.format_version;
-                results.push(state.apply_entry(entry)?);
-                state.update_purge(Some(entry), previous_version);
-                state.view.check_storage().map_err(|reason| ApplyError {
-                    log_index: entry.log_index,
-                    kind: ApplyErrorKind::Storage,
-                    reason,
-                })?;
-                self.record_digest_if_due(&state.view);
-                Ok(())
-            });
+            for index in 0..group.len() {
+                match self.apply_decoded_entry(&mut state, &mut group[index]) {
+                    Ok(result) => results.push(result),
+                    Err(error) => outcome = Err(error),
+                }
+                if outcome.is_ok() && budget.is_spent(&state.view) {
+                    outcome = Ok(Some(group.split_off(index + 1)));
+                }
+                if !matches!(outcome, Ok(None)) {
+                    break;
+                }
+            }
             let appends = std::mem::take(&mut state.index_appends);
             indexer.submit_task(move || {
                 appends.apply_to_indexes(placement);
                 drop(group);
             });
-            if outcome.is_err() {
+            if !matches!(outcome, Ok(None)) {
                 break;
             }
         }
@@ -115,6 +119,24 @@ impl Shard {
         self.publish_and_retire_view(&mut state);
         RwLockWriteGuard::unlock_fair(state);
         outcome
+    }
+
+    fn apply_decoded_entry(
+        &self,
+        state: &mut State,
+        entry: &mut Result<DecodedEntry, ApplyError>,
+    ) -> Result<Bytes, ApplyError> {
+        let entry = entry.as_mut().map_err(|error| error.clone())?;
+        let previous_version = state.view.format_version;
+        let result = state.apply_entry(entry)?;
+        state.update_purge(Some(entry), previous_version);
+        state.view.check_storage().map_err(|reason| ApplyError {
+            log_index: entry.log_index,
+            kind: ApplyErrorKind::Storage,
+            reason,
+        })?;
+        self.record_digest_if_due(&state.view);
+        Ok(result)
     }
 
     fn remove_unreachable_rows(&self) {

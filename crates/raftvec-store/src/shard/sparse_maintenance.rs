@@ -1,4 +1,4 @@
-//! Merges, compacts and purges the sparse indexes outside `apply`.
+//! Merges, compacts and purges the sparse indexes between the views of `apply`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,6 +11,12 @@ use super::Shard;
 const MAX_REWRITE_BYTES: u64 = 48 << 20;
 /// A rewrite may start without available memory while the charges are at most this large.
 const MAX_EXEMPT_CHARGE_BYTES: u64 = 8 << 20;
+
+/// Apply keeps the dead postings below this fraction of the live ones, plus [`MAX_FREE_DEAD_COUNT`].
+const LIVE_POSTINGS_PER_DEAD_POSTING: usize = 2;
+const MAX_FREE_DEAD_COUNT: usize = 1 << 18;
+/// While memory is short, it keeps them below this fraction, at which a segment is due.
+const MIN_LIVE_POSTINGS_PER_DEAD_POSTING: usize = 4;
 
 /// The sum of all [`RewriteCharge`]s of the process.
 static CHARGED_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -67,16 +73,46 @@ impl Shard {
             return false;
         };
         let available_bytes = get_memory_budget().get_status().get_available_bytes();
-        let Some(mut charge) = RewriteCharge::acquire(&CHARGED_BYTES, available_bytes) else {
-            return false;
+        let charge = RewriteCharge::acquire(&CHARGED_BYTES, available_bytes);
+        charge
+            .map(|charge| self.rewrite_sparse_segment(charge))
+            .is_some()
+    }
+
+    /// Runs the rewrites that maintenance has not kept up with, until the indexes have at most
+    /// `max_stored_count` postings. An entry thus pays only for what it has inserted.
+    pub(super) fn limit_dead_postings(&self, max_stored_count: usize, is_memory_short: bool) {
+        let has_excess = || {
+            let view = self.published_view.load();
+            let counts = view.sparse_indexes.count_postings();
+            let max_dead_count = match is_memory_short {
+                true => counts.live_count / MIN_LIVE_POSTINGS_PER_DEAD_POSTING,
+                false => counts.live_count / LIVE_POSTINGS_PER_DEAD_POSTING + MAX_FREE_DEAD_COUNT,
+            };
+            counts.stored_count > max_stored_count.max(counts.live_count + max_dead_count)
+                && view.sparse_indexes.count_due_postings() > 0
         };
+        // The holder of the lock has a low priority.
+        let lock_maintenance = || match is_memory_short {
+            true => Some(self.sparse_maintenance_lock.lock()),
+            false => self.sparse_maintenance_lock.try_lock(),
+        };
+        while has_excess()
+            && let Some(_guard) = lock_maintenance()
+            && let Some(charge) = RewriteCharge::acquire(&CHARGED_BYTES, u64::MAX)
+        {
+            self.rewrite_sparse_segment(charge);
+        }
+    }
+
+    /// The caller holds `sparse_maintenance_lock`.
+    fn rewrite_sparse_segment(&self, mut charge: RewriteCharge) {
         let mut state = self.state.write();
         let swept_index = state.view.purge.swept_index;
         let Some((field_index, rewrite)) = state.view.sparse_indexes.plan_rewrite(swept_index)
         else {
             // A purge may have ended.
-            self.publish_and_retire_view(&mut state);
-            return true;
+            return self.publish_and_retire_view(&mut state);
         };
         drop(state);
         let source_bytes = rewrite.count_source_bytes();
@@ -88,7 +124,6 @@ impl Shard {
         self.publish_and_retire_view(&mut state);
         // The replaced segments are freed with `executed`, which must not happen under the lock.
         drop(state);
-        true
     }
 }
 

@@ -175,10 +175,7 @@ impl Shard {
     /// Returns the size of the rows that entries have appended since the last restore, without those
     /// of dropped generations.
     pub fn get_appended_bytes(&self) -> u64 {
-        let view = self.published_view.load();
-        let generations = view.generations.iter();
-        let vector_bytes = generations.map(|generation| generation.vectors.total_appended_bytes);
-        view.items.total_appended_bytes + vector_bytes.sum::<u64>()
+        self.published_view.load().get_appended_bytes()
     }
 
     /// Returns the greatest `format_version` among the applied commands.

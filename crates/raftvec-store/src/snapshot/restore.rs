@@ -186,7 +186,7 @@ impl SnapshotLoader<'_> {
                 .iter()
                 .map(load_file)
                 .collect::<Result<_>>()?;
-            let segment = self.convert_result(rows.assemble_segment(sources))?;
+            let segment = self.convert_result(rows.assemble_segment(sources, &file_access))?;
             Ok(TableSegment::new(segment, liveness.clone()))
         });
         let segments = segments.collect::<Result<_>>()?;

@@ -6,7 +6,7 @@
 
 use raftvec_snapshot::FileRef;
 
-use crate::rows::{Liveness, ParseResult, Record, Segment};
+use crate::rows::{FileAccess, Liveness, ParseResult, Record, Segment};
 
 #[derive(Default)]
 pub(super) struct StoredTable {
@@ -86,6 +86,7 @@ impl StoredRows {
     pub fn assemble_segment<R: Record>(
         &self,
         mut sources: Vec<Segment<R>>,
+        access: &FileAccess,
     ) -> ParseResult<Segment<R>> {
         let RowFiles::Subset {
             row_number_gaps, ..
@@ -97,6 +98,6 @@ impl StoredRows {
         for (offset, &gap) in row_number_gaps.iter().enumerate() {
             row_numbers.push(row_numbers[offset].saturating_add(gap));
         }
-        Segment::from_selected_rows(sources, &row_numbers)
+        Segment::from_selected_rows(sources, &row_numbers, access)
     }
 }

@@ -28,6 +28,14 @@ pub(crate) struct SparseIndexes {
     purge_target_index: u64,
 }
 
+/// Sums over all fields.
+#[derive(Default)]
+pub(crate) struct PostingCounts {
+    pub live_count: usize,
+    /// Includes the dead postings.
+    pub stored_count: usize,
+}
+
 impl SparseIndexes {
     pub fn new(field_count: usize) -> Self {
         Self {
@@ -106,6 +114,15 @@ impl SparseIndexes {
     /// Sets [`Self::get_purged_index`] of indexes that were loaded from purged files.
     pub fn mark_purged(&mut self, log_index: u64) {
         (self.purged_index, self.purge_target_index) = (log_index, log_index);
+    }
+
+    pub fn count_postings(&self) -> PostingCounts {
+        let mut counts = PostingCounts::default();
+        for usage in self.fields.iter().map(|field| field.index.get_usage()) {
+            counts.live_count += usage.live_posting_count;
+            counts.stored_count += usage.live_posting_count + usage.dead_posting_count;
+        }
+        counts
     }
 
     /// Counts the postings that wait for a merge or a compaction.

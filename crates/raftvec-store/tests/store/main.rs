@@ -14,6 +14,7 @@ mod edited_items;
 mod embedded_fields;
 mod filters;
 mod format_versions;
+mod full_memory;
 mod fuzz;
 mod generations;
 mod items;

@@ -6,7 +6,7 @@ use super::*;
 
 const TERMS_PER_ITEM: u32 = 2_000;
 
-fn build_vector(id: u64) -> SparseVector {
+pub(super) fn build_vector(id: u64) -> SparseVector {
     let indices = (0..TERMS_PER_ITEM).map(|offset| id as u32 * TERMS_PER_ITEM + offset);
     SparseVector::new(
         "text",
@@ -15,13 +15,23 @@ fn build_vector(id: u64) -> SparseVector {
     )
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn node_full_of_sparse_vectors_refuses_writes_and_answers_after_a_restart() -> Result<()> {
-    let (mut cluster, _) = start_limited_cluster(1).await?;
+pub(super) fn build_item(id: u64) -> Item {
+    Item {
+        id: Some(id.into()),
+        vectors: vec![Vector::new("", &[1.0, 1.0])],
+        sparse_vectors: vec![build_vector(id)],
+        ..Item::default()
+    }
+}
+
+pub(super) async fn create_sparse_collection(
+    cluster: &LocalCluster,
+    name: &str,
+) -> Result<Session> {
     let client = cluster.connect()?;
     let spec = client.get_topology().await?.collections[0].spec.clone();
     let spec = CollectionSpec {
-        name: "sparse".into(),
+        name: name.into(),
         sparse_fields: vec![SparseFieldSpec {
             name: "text".into(),
             ..SparseFieldSpec::default()
@@ -29,15 +39,17 @@ async fn node_full_of_sparse_vectors_refuses_writes_and_answers_after_a_restart(
         ..spec.context("the collection has no spec")?
     };
     client.create_collection(spec).await?;
-    let session = client.open_session("sparse").with_timeout(TIMEOUT);
+    Ok(client.open_session(name).with_timeout(TIMEOUT))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_full_of_sparse_vectors_refuses_writes_and_answers_after_a_restart() -> Result<()> {
+    let (mut cluster, _) = start_limited_cluster(1).await?;
+    let client = cluster.connect()?;
+    let session = create_sparse_collection(&cluster, "sparse").await?;
     let mut item_count = 0;
     let refusal = loop {
-        let items = (item_count..item_count + BATCH_ITEM_COUNT).map(|id| Item {
-            id: Some(id.into()),
-            vectors: vec![Vector::new("", &[1.0, 1.0])],
-            sparse_vectors: vec![build_vector(id)],
-            ..Item::default()
-        });
+        let items = (item_count..item_count + BATCH_ITEM_COUNT).map(build_item);
         match session.upsert(items.collect()).await {
             Ok(_) => item_count += BATCH_ITEM_COUNT,
             Err(error) => break error,
