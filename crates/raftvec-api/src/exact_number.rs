@@ -36,7 +36,7 @@ impl ExactNumber {
     }
 
     /// Returns the nearest float.
-    pub(crate) fn to_float(self) -> f64 {
+    pub fn to_float(self) -> f64 {
         f64::from_bits({ self.nearest_float }.unsigned_abs()).copysign(self.nearest_float as f64)
     }
 

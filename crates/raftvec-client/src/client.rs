@@ -18,7 +18,7 @@ use crate::routing::deadline::DeadlineExtension;
 use crate::routing::topology::{TopologyCache, build_seed};
 use crate::routing::{CollectionState, Route};
 use crate::write::Writer;
-use crate::{GrpcConfig, GrpcConnector, NodeConnector};
+use crate::{GrpcConfig, GrpcConnector, NodeConnector, PinnedViews};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps the deadline from overflowing.
@@ -56,8 +56,12 @@ pub struct Client {
     pub(crate) request_id: Option<bytes::Bytes>,
     pub(crate) checks_payload_keys: bool,
     pub(crate) extends_write_timeouts: bool,
-    /// The collection that first answered for the alias. See [`crate::Session::with_pinned_alias`].
+    /// The collection that first answered. See [`crate::Session::with_pinned_collection`].
     pub(crate) pinned_collection: Option<Arc<OnceLock<Arc<CollectionState>>>>,
+    /// See [`crate::Session::with_shared_admission_rank`].
+    pub(crate) admission_rank: Option<u32>,
+    /// See [`crate::Session::with_pinned_views`].
+    pub(crate) pinned_views: Option<Arc<PinnedViews>>,
 }
 
 impl Client {
@@ -88,6 +92,8 @@ impl Client {
             checks_payload_keys: true,
             extends_write_timeouts: false,
             pinned_collection: None,
+            admission_rank: None,
+            pinned_views: None,
         }
     }
 
@@ -232,13 +238,14 @@ impl Client {
         };
         self.route_request(target, class, options, |mut route| async move {
             if options.node_id.is_none() && is_lookup(operation) {
-                admit_lookup(&mut route)?;
+                admit_lookup(&mut route, self.admission_rank)?;
             }
             let operation = &embed_read(&route.collection.spec, operation).await?;
             Reader {
                 route: &route,
                 request,
                 node_id: options.node_id,
+                views: (self.pinned_views.as_deref()).filter(|_| !request.is_describe()),
             }
             .read(operation)
             .await
@@ -281,7 +288,7 @@ impl Client {
         match self.find_pinned_collection() {
             Some(collection) if collection.is_deleted.load(Relaxed) => {
                 Err(Error::unavailable(format!(
-                    "collection {:?} of alias {name:?} was deleted during the request",
+                    "collection {:?} was deleted during the request",
                     collection.spec.name
                 )))
             }
@@ -290,14 +297,10 @@ impl Client {
         }
     }
 
-    /// Records that `collection` has answered for `name`. Returns false if another one is pinned.
-    fn pin_collection(&self, name: &str, collection: &Arc<CollectionState>) -> bool {
-        match &self.pinned_collection {
-            Some(pinned) if collection.spec.name != name => {
-                pinned.get_or_init(|| collection.clone()).uuid == collection.uuid
-            }
-            _ => true,
-        }
+    /// Records that `collection` has answered. Returns false if another one is pinned.
+    fn pin_collection(&self, collection: &Arc<CollectionState>) -> bool {
+        (self.pinned_collection.as_ref())
+            .is_none_or(|pinned| pinned.get_or_init(|| collection.clone()).uuid == collection.uuid)
     }
 
     /// Calls `execute`, and again whenever it reveals a tenant's layout or a deleted collection.
@@ -325,11 +328,17 @@ impl Client {
             let route = Route::new(&self.topology, collection.clone(), &target.tenant, deadline);
             if let Err(error) = route.check_tenant(class.allows_all_tenants) {
                 // The cached spec may be that of a deleted collection with the same name.
-                let _ = timeout_at(deadline, Box::pin(self.refresh_topology())).await;
+                let fetch = timeout_at(deadline, Box::pin(self.fetch_current_topology())).await;
                 if collection.is_deleted.load(Relaxed) {
                     continue;
                 }
-                return Err(error);
+                return Err(match fetch {
+                    Ok(Ok(_)) => error,
+                    _ => Error::unavailable(format!(
+                        "the catalog did not confirm the cached collection: {}",
+                        error.message
+                    )),
+                });
             }
             let routed_version = route.layout_version;
             match execute(route).await {
@@ -340,7 +349,7 @@ impl Client {
                 }
                 result => {
                     // A concurrent request may have pinned the other collection of a switch.
-                    if !self.pin_collection(&target.collection, &collection) && class.is_read {
+                    if !self.pin_collection(&collection) && class.is_read {
                         continue;
                     }
                     if let (Err(error), Some(node_id)) = (&result, node_id) {

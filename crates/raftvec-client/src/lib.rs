@@ -26,7 +26,7 @@
 // - read: a read across shards.
 // - write: a write or a schema change across shards.
 // - client: the stateless entry points.
-// - admin, session, shard_caller: the interfaces on top of the client.
+// - admin, request_scope, session, shard_caller: the interfaces on top of the client.
 mod admin;
 mod attempts;
 mod client;
@@ -34,6 +34,7 @@ mod documents;
 mod offload;
 mod read;
 mod replicas;
+mod request_scope;
 mod routing;
 mod session;
 mod shard_caller;
@@ -44,6 +45,8 @@ pub use admin::REQUEST_ID_METADATA_KEY;
 pub use client::{Client, RequestOptions};
 pub use offload::run_by_size;
 pub use read::fan_out_memory::{reserve_query_copies, reserve_read_copies};
+pub use read::pinned_views::{PinnedViews, ViewScope};
+pub use request_scope::RequestScope;
 pub use session::Session;
 pub use shard_caller::ShardCaller;
 pub use transport::connector::NodeConnector;

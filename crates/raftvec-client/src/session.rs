@@ -17,11 +17,12 @@ use raftvec_api::{
 };
 
 use crate::client::MAX_TIMEOUT;
+use crate::read::admission::draw_admission_rank;
 use crate::read::merge::{
     extract_count, extract_description, extract_ordered_items, extract_page, extract_query_result,
     extract_value_counts,
 };
-use crate::{Client, RequestOptions};
+use crate::{Client, PinnedViews, RequestOptions, RequestScope};
 
 /// Sends its token with every read, and advances it with every response and error. A read therefore sees
 /// all that the session has written or read before.
@@ -77,21 +78,43 @@ impl Session {
         session
     }
 
-    /// If the session names an alias, it and its copies stay with the collection that answers first,
-    /// and fail once that is deleted. Until then, a write must not overlap another operation.
+    /// The session and its copies stay with the collection that answers first, and fail once that is
+    /// deleted. Until then, a write must not overlap another operation.
     #[must_use]
-    pub fn with_pinned_alias(mut self) -> Self {
+    pub fn with_pinned_collection(mut self) -> Self {
         self.client.pinned_collection = Some(Arc::default());
         self
     }
 
-    /// Starts a session with its own token and a pinned alias. It shares the pinned collection of
-    /// this session if both have the same name.
+    /// For the session of one request: an overloaded node admits all of its reads or none.
+    #[must_use]
+    pub fn with_shared_admission_rank(mut self) -> Self {
+        self.client.admission_rank = Some(draw_admission_rank());
+        self
+    }
+
+    /// Takes the pinned collection and the admission rank from `scope`, unless the session has them.
+    #[must_use]
+    pub fn with_request_scope(mut self, scope: &RequestScope) -> Self {
+        scope.apply_to(&mut self.client, &self.target.collection);
+        self
+    }
+
+    /// The reads of items by all sessions with `views` see one log position on each shard. One that
+    /// cannot fails with `UNAVAILABLE`, and sets [`PinnedViews::is_lost`].
+    #[must_use]
+    pub fn with_pinned_views(mut self, views: Arc<PinnedViews>) -> Self {
+        self.client.pinned_views = Some(views);
+        self
+    }
+
+    /// Starts a session with its own token and a pinned collection. It shares the pinned collection
+    /// of this session if both have the same name.
     pub fn open_related_session(&self, collection: &str) -> Self {
         let session = self.client.open_session(collection);
         match collection == self.target.collection {
             true => session,
-            false => session.with_pinned_alias(),
+            false => session.with_pinned_collection(),
         }
     }
 

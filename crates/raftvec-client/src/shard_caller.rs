@@ -65,6 +65,7 @@ impl ShardCaller {
             route: &self.create_route(timeout),
             request: &ReadRequest::default(),
             node_id: None,
+            views: None,
         };
         reader.read_shard(shard_index, operation).await
     }

@@ -1338,8 +1338,16 @@ components:
             score: {type: number}
             id: {$ref: "#/components/schemas/Id"}
             shard_key: {$ref: "#/components/schemas/ShardKey"}
+            statistics: {$ref: "#/components/schemas/CursorStatistics"}
         score_threshold: {type: number}
         params: {type: object, properties: {exact: {type: boolean}}}
+    CursorStatistics:
+      description: >-
+        With search_after on a sparse field with the idf modifier, the last hit has it, and the next cursor needs it.
+        Each tenant has a list of its item count and each term's document frequency.
+      type: array
+      maxItems: 100
+      items: {type: array, items: {type: integer, minimum: 0}}
     Mmr:
       type: object
       properties:
@@ -1533,6 +1541,7 @@ components:
         version: {type: integer}
         score: {type: number}
         order_value: {type: number}
+        statistics: {$ref: "#/components/schemas/CursorStatistics"}
         shard_key: {$ref: "#/components/schemas/ShardKey"}
         payload: {type: object}
         vector: {$ref: "#/components/schemas/Vectors"}

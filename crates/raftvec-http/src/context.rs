@@ -156,7 +156,8 @@ impl Context {
             Some(_) => state.client.open_session(&path.collection),
             None => (state.client.with_extended_write_timeouts()).open_session(&path.collection),
         }
-        .with_pinned_alias();
+        .with_pinned_collection()
+        .with_shared_admission_rank();
         let response_token = merge_request_tokens(&parts.headers, session)?;
         let session = apply_headers(state, &response_token.session, &parts.headers)?;
         target.set_response_token(response_token);
@@ -261,7 +262,7 @@ impl Context {
         Ok(self.session.with_tenant(tenant))
     }
 
-    /// Returns a session for linearizable reads of any collection. It does not change the token.
+    /// Returns a session for linearizable reads of any collection. The response's token covers them.
     pub fn open_lookup_session(
         &self,
         collection: &str,
@@ -269,7 +270,8 @@ impl Context {
     ) -> Result<Session> {
         let tenant = shard_key.map_or_else(|| self.resolve_tenant(None), |key| Ok(key.0))?;
         self.caller.check_action(Action::Read(&tenant))?;
-        let session = (self.session.open_related_session(collection)).with_tenant(tenant);
+        let token = (self.target.get_response_token()).expect("`new` has set the token");
+        let session = token.open_lookup_session(collection).with_tenant(tenant);
         session.validate_target()?;
         Ok(session.with_linearizable_reads())
     }

@@ -17,7 +17,7 @@ use crate::json::order::JsonOrder;
 use crate::json::point::{parse_vector, split_by_generation};
 use crate::json::ranking::{RANKING_KEYS, parse_ranking};
 use crate::json::record::{Selection, WithPayload, WithVector};
-use crate::json::sparse::parse_sparse_vector;
+use crate::json::sparse::{JsonStatistics, parse_sparse_vector};
 use crate::json::{PointId, ShardKey, Unsupported, parse_json};
 use crate::query_examples::{EXAMPLE_KEYS, JsonLookup, create_scoring, is_id};
 use crate::tenant_session::ShardKeys;
@@ -178,6 +178,7 @@ struct JsonSearchAfter {
     score: Option<f32>,
     id: Option<PointId>,
     shard_key: Option<ShardKey>,
+    statistics: Option<JsonStatistics>,
 }
 
 impl TryFrom<JsonSearchAfter> for SearchAfter {
@@ -189,7 +190,7 @@ impl TryFrom<JsonSearchAfter> for SearchAfter {
             (Some(score), Some(PointId(id))) => QueryCursor {
                 id: Some(id),
                 score,
-                is_inclusive: false,
+                ..QueryCursor::default()
             },
             _ => {
                 return Err(Error::invalid_argument(
@@ -198,7 +199,12 @@ impl TryFrom<JsonSearchAfter> for SearchAfter {
             }
         };
         let tenant = hit.shard_key.map(|key| key.0);
-        Ok(Self { position, tenant })
+        let statistics = hit.statistics.map_or_else(Vec::new, |json| json.0);
+        Ok(Self {
+            position,
+            tenant,
+            statistics,
+        })
     }
 }
 

@@ -33,6 +33,10 @@ impl RequestTarget {
         self.response_token.get_or_init(|| token);
     }
 
+    pub fn get_response_token(&self) -> Option<&ResponseToken> {
+        self.response_token.get()
+    }
+
     pub fn set_request(&self, path: &str, body: &[Bytes]) {
         let add_part = |hash, part: &Bytes| xxh3_64_with_seed(part, hash);
         (self.request_hash).get_or_init(|| body.iter().fold(xxh3_64(path.as_bytes()), add_part));

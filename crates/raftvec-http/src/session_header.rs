@@ -4,6 +4,7 @@
 //! in a later response, such as a moved tenant's dependency, would replace the session's own.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
@@ -18,16 +19,57 @@ const MAX_OTHER_POSITION_COUNT: usize = 128;
 /// What the token of a response consists of.
 pub(crate) struct ResponseToken {
     pub session: Session,
-    pub retained_tokens: Vec<SessionToken>,
+    retained_tokens: Vec<SessionToken>,
+    /// The session of each collection that a `lookup_from` names.
+    lookup_sessions: Mutex<BTreeMap<String, Session>>,
 }
 
 impl ResponseToken {
+    /// Returns the request's session for lookups in `collection`.
+    pub fn open_lookup_session(&self, collection: &str) -> Session {
+        let mut sessions = self.lookup_sessions.lock().expect("no holder panics");
+        let open_session = || self.session.open_related_session(collection);
+        (sessions
+            .entry(collection.to_owned())
+            .or_insert_with(open_session))
+        .clone()
+    }
+
     pub fn add_header(&self, response: &mut Response) {
-        if let Some(token) = self.session.get_token() {
-            let text = format_header(&token, &self.retained_tokens);
+        if let Some(text) = self.format_tokens() {
             let value = HeaderValue::try_from(text).expect("a token is ASCII");
             response.headers_mut().insert(SESSION_HEADER, value);
         }
+    }
+
+    fn format_tokens(&self) -> Option<String> {
+        let sessions = self.lookup_sessions.lock().expect("no holder panics");
+        if sessions.is_empty() {
+            return Some(format_header(
+                &self.session.get_token()?,
+                &self.retained_tokens,
+            ));
+        }
+        let mut token =
+            (self.session.get_token()).unwrap_or_else(SessionToken::for_linearizable_reads);
+        let mut other_tokens = self.retained_tokens.clone();
+        for lookup_token in sessions.values().filter_map(Session::get_token) {
+            let has_uuid =
+                |known: &SessionToken| known.collection_uuid == lookup_token.collection_uuid;
+            if lookup_token.positions.is_empty() {
+                // The lookup has revealed the deletion of a collection, which no position covers.
+                token = lookup_token;
+                continue;
+            }
+            if has_uuid(&token) {
+                token.merge(&lookup_token);
+            }
+            match other_tokens.iter_mut().find(|known| has_uuid(known)) {
+                Some(known) => known.merge(&lookup_token),
+                None => other_tokens.push(lookup_token),
+            }
+        }
+        Some(format_header(&token, &other_tokens))
     }
 }
 
@@ -48,6 +90,7 @@ pub(crate) fn merge_request_tokens(
     Ok(ResponseToken {
         session,
         retained_tokens: retained,
+        lookup_sessions: Mutex::default(),
     })
 }
 

@@ -8,11 +8,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::context::Context;
-use crate::json::ShardKey;
 use crate::json::bounded::Bounded;
 use crate::json::record::ShardKeyJson;
-
-const MAX_SHARD_KEY_COUNT: usize = 100;
+use crate::json::{MAX_SHARD_KEY_COUNT, ShardKey};
 
 type ShardKeysValue = Bounded<Value, { 64 << 10 }>;
 

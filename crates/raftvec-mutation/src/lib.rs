@@ -82,6 +82,8 @@ pub enum Mutation {
     OmitMoveDependencies,
     /// The reads of an HTTP request without a token send the tokens of its earlier responses.
     ReuseResponseToken,
+    /// Each read of a query uses the newest view of its shard.
+    ReadWithoutPinnedViews,
     /// A move does not copy the writes that precede its freeze.
     SkipFinalCopy,
     /// A shard accepts a step of an attempt that it has ended.

@@ -1,6 +1,6 @@
-//! The searches of one request, with one deadline and one limit on their size.
+//! The searches of one request, with one deadline, one view of each shard and one limit on their size.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
 use raftvec_api::{Error, ErrorCode, Result};
@@ -41,7 +41,7 @@ impl BatchJob for Search {
     type Output = (SearchResult, Reservation<'static>);
 
     async fn run_job(&mut self) -> Result<Self::Output> {
-        let result = self.execute().await?;
+        let result = self.run_attempt().await?;
         let byte_count: usize = result.hits.iter().map(TenantHit::measure_bytes).sum();
         let reservation = get_memory_budget()
             .reserve_response(byte_count as u64)
@@ -56,10 +56,28 @@ pub async fn execute_batch(
     start_time: Instant,
 ) -> Result<Vec<SearchResult>> {
     let timeout = (searches.first().map(Search::get_timeout)).unwrap_or_default();
-    let search_count = searches.len();
-    for search in &mut searches {
-        search.set_deadline(start_time + timeout);
+    let mut context = Search::create_context(&searches, start_time);
+    if let [search] = &mut searches[..] {
+        search.set_context(context);
+        return Ok(vec![search.run_attempts().await?]);
     }
+    loop {
+        for search in &mut searches {
+            search.set_context(context.share_views());
+        }
+        match run_searches(&mut searches, start_time, timeout).await {
+            Err(error) => context.prepare_retry(error)?,
+            results => return results,
+        }
+    }
+}
+
+async fn run_searches(
+    searches: &mut [Search],
+    start_time: Instant,
+    timeout: Duration,
+) -> Result<Vec<SearchResult>> {
+    let search_count = searches.len();
     // The reservations end with this function: the measured usage then includes the results.
     let (mut results, mut reservations, mut byte_count) = (Vec::new(), Vec::new(), 0);
     let outcome = run_in_rounds(searches, |(result, reservation)| {

@@ -28,15 +28,15 @@ pub trait BatchJob {
 /// later round has as many as should take at most [`TARGET_ROUND_DURATION`] longer than it. Until a
 /// round has waited for threads, the next has at least twice as many.
 pub async fn run_in_rounds<J: BatchJob>(
-    jobs: Vec<J>,
+    jobs: &mut [J],
     mut accept_output: impl FnMut(J::Output) -> Result<()>,
 ) -> Result<()> {
-    let (mut jobs, mut round_length) = (jobs.into_iter(), 1);
+    let (mut jobs, mut round_length) = (jobs.iter_mut(), 1);
     let (mut first_duration, mut has_queued) = (None, false);
     while jobs.len() > 0 {
         let mut round = Vec::from_iter(jobs.by_ref().take(round_length));
         let start_time = Instant::now();
-        let results = join_all(round.iter_mut().map(J::run_job)).await;
+        let results = join_all(Vec::from_iter(round.iter_mut().map(|job| job.run_job()))).await;
         for (job, result) in std::iter::zip(&mut round, results) {
             accept_output(match result {
                 // The jobs of this round may be slower than the earlier ones.
@@ -101,7 +101,7 @@ mod tests {
             refusal_count,
         });
         let mut outputs = Vec::new();
-        run_in_rounds(reads.collect(), |output| {
+        run_in_rounds(&mut Vec::from_iter(reads), |output| {
             outputs.push(output);
             Ok(())
         })

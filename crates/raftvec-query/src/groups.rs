@@ -79,7 +79,8 @@ impl Grouping {
         caller: &Caller,
         source: &mut HitSource,
     ) -> Result<Vec<Group>> {
-        let deadline = source.start_timeout();
+        source.context.pin_views();
+        let deadline = source.context.get_deadline();
         // The response selects the requested parts again.
         source.projection.include_payload_path(&self.path);
         if source.has_prefetch() {
@@ -90,7 +91,8 @@ impl Grouping {
         let mut count = first_count;
         let mut condition = None;
         loop {
-            let RankedHits { hits, metric } = source.find_hits(count, condition.as_ref()).await?;
+            let RankedHits { hits, metric, .. } =
+                source.find_hits(count, condition.as_ref()).await?;
             for hit in &hits {
                 // A condition can match a hit that is in no group, as with another spelling of a UUID.
                 if (self.add_hit(hit)).is_none_or(|is_member| !is_member && condition.is_some()) {
@@ -119,8 +121,9 @@ impl Grouping {
     }
 
     /// A narrower filter would change the scores of a fusion. Each round therefore raises the limits
-    /// of the prefetches instead, and the groups are those of the last round alone. A round that adds
-    /// no hit is not the last, because a rescoring or a threshold may have dropped its new candidates.
+    /// of the prefetches instead. It only adds missing groups and fills short ones, because its new
+    /// candidates are outside the request's prefetches, and can have any score. A round that adds no
+    /// hit is not the last, because a rescoring or a threshold may have dropped its new candidates.
     async fn collect_ranked_groups(
         mut self,
         caller: &Caller,
@@ -129,7 +132,7 @@ impl Grouping {
     ) -> Result<Vec<Group>> {
         source.raise_prefetch_limits(self.group_size);
         loop {
-            let RankedHits { hits, metric } = source.find_hits(MAX_K as u32, None).await?;
+            let RankedHits { hits, metric, .. } = source.find_hits(MAX_K as u32, None).await?;
             for hit in &hits {
                 self.add_hit(hit);
             }
@@ -139,8 +142,6 @@ impl Grouping {
             {
                 return Ok(self.into_sorted_groups(metric));
             }
-            self.groups.clear();
-            self.indexes_by_id.clear();
             wait_for_queries(caller, source.tenants.len(), deadline).await?;
         }
     }

@@ -3,22 +3,22 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
-use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use raftvec_api::limits::{MAX_K, MAX_PREFETCHED_HIT_COUNT};
 use raftvec_api::{
     Candidates, Error, Filter, Hit, ItemId, Metric, Number, Order, OrderedScroll, Projection,
-    Query, QueryCursor, Result, Scroll, Vector,
+    Query, QueryCursor, Result, Scroll, TermStatistics, Vector,
 };
 use raftvec_client::{Session, reserve_query_copies};
 
 use crate::full_page::read_full_page;
+use crate::read_context::ReadContext;
 
 const SCORE_WITHOUT_QUERY: f32 = 1.0;
 /// Bounds the responses that wait in memory to be merged.
-const CONCURRENT_TENANT_COUNT: usize = 16;
+pub const CONCURRENT_TENANT_COUNT: usize = 16;
 
 /// A hit and its tenant.
 #[derive(Clone)]
@@ -56,15 +56,20 @@ pub struct RankedHits {
     pub hits: Vec<TenantHit>,
     /// Absent if the hits are in id order.
     pub metric: Option<Metric>,
+    /// With a cursor on a sparse field with IDF: those of each tenant, which gave the scores.
+    pub statistics: Vec<TermStatistics>,
 }
 
 /// The last hit of the previous page.
 pub struct TenantCursor {
     pub tenant_index: usize,
     pub position: QueryCursor,
+    /// Empty, or those of each tenant.
+    pub statistics: Vec<TermStatistics>,
 }
 
 pub struct HitSource {
+    /// A read needs the copy that `context` returns.
     pub tenants: Vec<Session>,
     /// Without one, the hits are in id order. It has only what scores the hits, and the prefetches.
     pub query: Option<Query>,
@@ -77,19 +82,10 @@ pub struct HitSource {
     pub cursor: Option<TenantCursor>,
     pub score_threshold: Option<f32>,
     pub projection: Projection,
-    /// Of all reads together.
-    pub deadline: Option<Instant>,
+    pub context: ReadContext,
 }
 
 impl HitSource {
-    /// Starts the request's timeout, and returns its end.
-    pub fn start_timeout(&mut self) -> Instant {
-        let timeout = self.tenants[0].get_read_timeout();
-        *self
-            .deadline
-            .get_or_insert_with(|| Instant::now() + timeout)
-    }
-
     /// Returns whether the query has prefetches. Its scores then depend on its filter and their limits.
     pub fn has_prefetch(&self) -> bool {
         self.query
@@ -142,9 +138,11 @@ impl HitSource {
             .map(|tenant_index| self.find_tenant_hits(tenant_index, count, condition))
             .buffered(CONCURRENT_TENANT_COUNT);
         let mut merged = RankedHits::default();
-        while let Some(RankedHits { hits, metric }) = parts.try_next().await? {
+        while let Some(part) = parts.try_next().await? {
+            let metric = part.metric;
             merged.metric = metric;
-            merged.hits.extend(hits);
+            merged.statistics.extend(part.statistics);
+            merged.hits.extend(part.hits);
             merged.hits.sort_by(|left, right| {
                 let compare_values =
                     |order: &Order| order.compare_values(left.order_value, right.order_value);
@@ -188,11 +186,12 @@ impl HitSource {
         Ok(RankedHits {
             hits: hits.collect(),
             metric: Some(metric),
+            ..RankedHits::default()
         })
     }
 
     /// Reads the items of `hits` again with the current `projection`. Returns false if one of them no
-    /// longer matches, or has another version or score.
+    /// longer matches, or has another version or score, which needs a node that pins no view.
     pub async fn reload_hits(&self, hits: Vec<&mut TenantHit>) -> Result<bool> {
         let get_key = |hit: &Hit| {
             let item = hit.item.as_ref()?;
@@ -225,7 +224,8 @@ impl HitSource {
     /// With prefetches, a filter on `ids` would change the scores, so the hits have arbitrary ones.
     async fn read_hits_by_ids(&self, tenant_index: usize, ids: Vec<ItemId>) -> Result<Vec<Hit>> {
         let (count, condition) = (ids.len() as u32, Filter::has_id(ids));
-        if !self.has_prefetch() {
+        // An order lists an item once for each of its values, so `count` entries may lack some ids.
+        if !self.has_prefetch() && self.order.is_none() {
             let ranked = (self.find_tenant_hits(tenant_index, count, Some(&condition))).await?;
             return Ok(Vec::from_iter(ranked.hits.into_iter().map(|hit| hit.hit)));
         }
@@ -245,20 +245,14 @@ impl HitSource {
         Ok(session.query(query).await?.hits)
     }
 
-    /// Returns the session of a tenant, with the time that remains until the deadline.
-    pub fn get_session(&self, tenant_index: usize) -> Result<Session> {
-        let session = &self.tenants[tenant_index];
-        match self
-            .deadline
-            .map(|end| end.checked_duration_since(Instant::now()))
-        {
-            None => Ok(session.clone()),
-            Some(Some(timeout)) => Ok(session.with_timeout(timeout)),
-            Some(None) => Err(Error::deadline_exceeded(format!(
-                "the query did not finish within its timeout of {:?}",
-                session.get_read_timeout()
-            ))),
-        }
+    /// Returns the session for one read of a tenant's items.
+    fn get_session(&self, tenant_index: usize) -> Result<Session> {
+        self.context.bind_session(&self.tenants[tenant_index])
+    }
+
+    /// Returns the session for a read of the collection's schema.
+    pub fn get_schema_session(&self) -> Result<Session> {
+        self.context.bind_schema_session(&self.tenants[0])
     }
 
     fn build_filter(&self, tenant_index: usize, condition: Option<&Filter>) -> Option<Filter> {
@@ -287,6 +281,7 @@ impl HitSource {
             search_after: self.cursor.as_ref().map(|cursor| {
                 Box::new(QueryCursor {
                     is_inclusive: tenant_index > cursor.tenant_index,
+                    statistics: cursor.statistics.get(tenant_index).cloned(),
                     ..cursor.position.clone()
                 })
             }),
@@ -321,11 +316,17 @@ impl HitSource {
                 },
                 order_value: entry.value,
             }));
-            return Ok(RankedHits { hits, metric: None });
+            return Ok(RankedHits {
+                hits,
+                ..RankedHits::default()
+            });
         }
+        let mut statistics = Vec::new();
         let (hits, metric) = if self.query.is_some() {
             let result = session.query(query).await?;
             let (metric, mut hits) = (result.metric(), result.hits);
+            statistics
+                .extend((result.statistics).and_then(|sum| self.cursor.is_some().then_some(*sum)));
             if let Some(threshold) = self.score_threshold.filter(|_| !self.has_prefetch()) {
                 hits.retain(|hit| metric.compare_scores(hit.score, threshold).is_lt());
             }
@@ -341,7 +342,11 @@ impl HitSource {
             hit,
             order_value: None,
         }));
-        Ok(RankedHits { hits, metric })
+        Ok(RankedHits {
+            hits,
+            metric,
+            statistics,
+        })
     }
 
     async fn list_in_id_order(

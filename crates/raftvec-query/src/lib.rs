@@ -12,6 +12,7 @@ mod hit_source;
 mod mmr;
 mod paging;
 mod plan;
+mod read_context;
 mod search;
 mod stored_vectors;
 mod vector_names;

@@ -25,7 +25,15 @@ pub fn create_cursor(hit: SearchAfter, tenants: &[Session]) -> Result<TenantCurs
             ));
         }
     };
+    if !hit.statistics.is_empty() && hit.statistics.len() != tenants.len() {
+        return Err(Error::invalid_argument(format!(
+            "search_after.statistics has {} elements, but the query has {} tenants",
+            hit.statistics.len(),
+            tenants.len()
+        )));
+    }
     Ok(TenantCursor {
+        statistics: hit.statistics,
         tenant_index,
         position: hit.position,
     })
@@ -39,7 +47,7 @@ pub async fn read_page(source: &mut HitSource, offset: u32, limit: u32) -> Resul
     let (mut earlier_keys, mut tier_start) = (HashSet::new(), 0);
     let mut tier_end = offset + limit;
     if offset > 0 && source.get_vector().is_some() && !source.is_exact && !source.has_prefetch() {
-        source.start_timeout();
+        source.context.pin_views();
         let projection = std::mem::take(&mut source.projection);
         for end in iter_tier_ends(offset, limit) {
             if end > offset {
@@ -56,13 +64,13 @@ pub async fn read_page(source: &mut HitSource, offset: u32, limit: u32) -> Resul
         }
         source.projection = projection;
     }
-    let RankedHits { hits, metric } = source.find_hits(tier_end, None).await?;
-    let hits = (hits.into_iter())
+    let ranked = source.find_hits(tier_end, None).await?;
+    let hits = (ranked.hits.into_iter())
         .filter(|hit| earlier_keys.is_empty() || !earlier_keys.contains(&get_key(hit)))
         .skip((offset - tier_start) as usize);
     Ok(RankedHits {
         hits: hits.take(limit as usize).collect(),
-        metric,
+        ..ranked
     })
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use raftvec_api::limits::MAX_K;
 use raftvec_api::{
     ComparisonMode, Error, Filter, ItemId, Order, Projection, QueryCursor, Ranking, Result,
-    SparseVector, Vector,
+    SparseVector, TermStatistics, Vector,
 };
 
 /// The number of hits or groups of a request without a limit.
@@ -112,6 +112,8 @@ pub struct SearchAfter {
     pub position: QueryCursor,
     /// The hit's tenant, which a query of several tenants needs.
     pub tenant: Option<String>,
+    /// The previous page's [`crate::SearchResult::statistics`].
+    pub statistics: Vec<TermStatistics>,
 }
 
 impl QueryPlan {

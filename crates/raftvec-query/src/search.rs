@@ -3,15 +3,16 @@
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use raftvec_api::{Error, ErrorCode, Projection, Query, Result};
+use raftvec_api::{Error, ErrorCode, Projection, Query, Result, TermStatistics};
 use raftvec_auth::Caller;
-use raftvec_client::{Session, run_by_size};
+use raftvec_client::{Session, ViewScope, run_by_size};
 
 use crate::groups::{Group, Grouping};
 use crate::hit_source::{HitSource, RankedHits, TenantHit};
 use crate::mmr::select_diverse_hits;
 use crate::paging::{create_cursor, read_page};
 use crate::plan::{Mmr, QueryPlan};
+use crate::read_context::ReadContext;
 use crate::stored_vectors::{StoredVector, build_query};
 use crate::vector_names::check_vector_names;
 
@@ -21,6 +22,8 @@ const DEFAULT_DIVERSITY: f32 = 0.5;
 pub struct SearchResult {
     /// Best first, or in the order in which MMR selected them.
     pub hits: Vec<TenantHit>,
+    /// With `search_after` on a sparse field with IDF: those of each tenant, for the next page.
+    pub statistics: Vec<TermStatistics>,
     /// Absent if the plan has no dense vector.
     pub generation: Option<String>,
 }
@@ -65,7 +68,8 @@ impl Search {
                 is_exact: plan.is_exact,
                 score_threshold: plan.score_threshold,
                 projection: Projection::default(),
-                deadline: None,
+                // Each execution replaces it.
+                context: ReadContext::new(Instant::now(), Duration::ZERO, ViewScope::default()),
             },
             stored_vectors,
             mmr: plan.mmr,
@@ -92,9 +96,29 @@ impl Search {
         candidates_limit.map_or(self.hit_count, NonZeroU32::get)
     }
 
-    /// Makes all reads of the search end at `deadline`.
-    pub(crate) fn set_deadline(&mut self, deadline: Instant) {
-        self.source.deadline = Some(deadline);
+    /// Returns the context of a request that consists of `searches`.
+    pub(crate) fn create_context(searches: &[Self], start_time: Instant) -> ReadContext {
+        let sessions = searches.iter().flat_map(|search| &search.source.tenants);
+        let mut names = sessions.map(Session::get_tenant);
+        let first_name = names.next();
+        // A lookup is linearizable, and may read any tenant on the shards of a search.
+        let mut stored_vectors = searches.iter().flat_map(|search| &search.stored_vectors);
+        let has_lookup = stored_vectors.any(StoredVector::has_lookup);
+        let scope = ViewScope {
+            covers_all_tenants: has_lookup || names.any(|name| Some(name) != first_name),
+            is_linearizable: has_lookup,
+        };
+        let timeout = searches.first().map(Self::get_timeout);
+        ReadContext::new(start_time, timeout.unwrap_or_default(), scope)
+    }
+
+    fn start_request(&mut self, start_time: Instant) {
+        self.set_context(Self::create_context(std::slice::from_ref(self), start_time));
+    }
+
+    /// Makes the search a part of the request with `context`.
+    pub(crate) fn set_context(&mut self, context: ReadContext) {
+        self.source.context = context;
     }
 
     /// Returns the timeout of the request.
@@ -102,17 +126,34 @@ impl Search {
         self.source.tenants[0].get_read_timeout()
     }
 
-    /// Returns one page of hits. It may be called again after an error.
+    /// Returns one page of hits. Each call is a request of its own.
     pub async fn execute(&mut self) -> Result<SearchResult> {
-        self.source.projection = self.projection.clone();
+        self.start_request(Instant::now());
+        self.run_attempts().await
+    }
+
+    /// Like [`Self::run_attempt`], but starts again when a view is lost.
+    pub(crate) async fn run_attempts(&mut self) -> Result<SearchResult> {
+        loop {
+            match self.run_attempt().await {
+                Err(error) => self.source.context.prepare_retry(error)?,
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns one page of hits from the views of the context. It may be called again.
+    pub(crate) async fn run_attempt(&mut self) -> Result<SearchResult> {
         let generation = self.prepare_source().await?;
-        let deadline = Instant::now() + self.get_timeout();
-        let mut hits = match self.find_page(generation.as_deref()).await {
+        let RankedHits {
+            mut hits,
+            statistics,
+            ..
+        } = match self.find_page(generation.as_deref()).await {
             // The response may be too large. Any other invalid argument is refused again.
             Err(error)
                 if error.code() == ErrorCode::InvalidArgument && self.reads_unused_data() =>
             {
-                self.source.deadline.get_or_insert(deadline);
                 Box::pin(self.find_page_by_ids(generation.as_deref())).await?
             }
             result => result?,
@@ -122,15 +163,19 @@ impl Search {
                 (item.vectors).retain(|vector| self.projection.has_generation(&vector.generation));
             }
         }
-        Ok(SearchResult { hits, generation })
+        Ok(SearchResult {
+            hits,
+            statistics,
+            generation,
+        })
     }
 
-    async fn find_page(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
+    async fn find_page(&mut self, generation: Option<&str>) -> Result<RankedHits> {
         if let (Some(mmr), Some(generation)) = (self.mmr, generation) {
             return self.find_diverse_hits(mmr, generation.to_owned()).await;
         }
         let limit = self.hit_count - self.offset;
-        Ok(read_page(&mut self.source, self.offset, limit).await?.hits)
+        read_page(&mut self.source, self.offset, limit).await
     }
 
     /// Returns whether `find_page` reads payloads or vectors of candidates outside the page.
@@ -143,14 +188,19 @@ impl Search {
     }
 
     /// Like `find_page`, but reads the selected data only for the hits of the page. It starts again
-    /// if a write changes one of them between the two reads, until the source's deadline.
-    async fn find_page_by_ids(&mut self, generation: Option<&str>) -> Result<Vec<TenantHit>> {
+    /// if one of them has changed between the two reads, until the source's deadline.
+    async fn find_page_by_ids(&mut self, generation: Option<&str>) -> Result<RankedHits> {
+        self.source.context.pin_views();
         loop {
             self.source.projection = Projection::default();
-            let mut hits = self.find_page(generation).await?;
+            let mut page = self.find_page(generation).await?;
             self.source.projection = self.projection.clone();
-            if self.source.reload_hits(hits.iter_mut().collect()).await? {
-                return Ok(hits);
+            if self
+                .source
+                .reload_hits(page.hits.iter_mut().collect())
+                .await?
+            {
+                return Ok(page);
             }
         }
     }
@@ -171,9 +221,22 @@ impl Search {
                 "a grouped query takes neither mmr nor offset nor search_after nor order_by",
             ));
         }
-        self.source.projection = self.projection.clone();
-        let generation = self.prepare_source().await?;
+        self.start_request(Instant::now());
         // Rounds raise the limits of the prefetches.
+        let query = (self.source.has_prefetch()).then(|| self.source.query.clone());
+        loop {
+            match self.find_groups(caller, &grouping).await {
+                Err(error) => self.source.context.prepare_retry(error)?,
+                result => return result,
+            }
+            if let Some(query) = &query {
+                self.source.query.clone_from(query);
+            }
+        }
+    }
+
+    async fn find_groups(&mut self, caller: &Caller, grouping: &Grouping) -> Result<GroupsResult> {
+        let generation = self.prepare_source().await?;
         let query = (self.source.has_prefetch() && self.reads_unused_data())
             .then(|| self.source.query.clone())
             .flatten();
@@ -191,7 +254,7 @@ impl Search {
     async fn find_groups_by_ids(
         &mut self,
         caller: &Caller,
-        grouping: Grouping,
+        grouping: &Grouping,
         query: Query,
     ) -> Result<Vec<Group>> {
         loop {
@@ -206,15 +269,17 @@ impl Search {
         }
     }
 
-    /// Gives the source the stored vectors, and returns the generation of its dense vectors.
+    /// Starts an attempt. It gives the source the stored vectors, and returns the generation of its
+    /// dense vectors.
     async fn prepare_source(&mut self) -> Result<Option<String>> {
         let source = &mut self.source;
-        if source.tenants.len() > 1 {
-            source.start_timeout();
+        source.projection = self.projection.clone();
+        source.excluded_ids.clear();
+        if source.tenants.len() > 1 || self.stored_vectors.iter().any(StoredVector::has_item) {
+            source.context.pin_views();
         }
-        check_vector_names(&source.get_session(0)?, &self.projection).await?;
+        check_vector_names(&source.get_schema_session()?, &self.projection).await?;
         for vector in &self.stored_vectors {
-            source.start_timeout();
             Box::pin(vector.load_into(source)).await?;
         }
         if self.mmr.is_some() && source.get_vector().is_none() {
@@ -224,7 +289,7 @@ impl Search {
         Ok(vector.map(|vector| vector.generation.clone()))
     }
 
-    async fn find_diverse_hits(&mut self, mmr: Mmr, generation: String) -> Result<Vec<TenantHit>> {
+    async fn find_diverse_hits(&mut self, mmr: Mmr, generation: String) -> Result<RankedHits> {
         let projection = &mut self.source.projection;
         if !projection.vectors || !projection.generations.is_empty() {
             projection.generations.push(generation.clone());
@@ -238,7 +303,7 @@ impl Search {
             Some(_) => (0, self.offset),
         };
         let candidate_count = self.get_candidate_count() - candidate_offset;
-        let RankedHits { hits, metric } =
+        let RankedHits { hits, metric, .. } =
             read_page(&mut self.source, candidate_offset, candidate_count).await?;
         let hit_count = (self.hit_count - candidate_offset) as usize;
         let vector_bytes = self
@@ -253,7 +318,10 @@ impl Search {
                 diversity,
                 hit_count,
             );
-            Ok(hits.into_iter().skip(result_offset as usize).collect())
+            Ok(RankedHits {
+                hits: hits.into_iter().skip(result_offset as usize).collect(),
+                ..RankedHits::default()
+            })
         })
         .await
     }

@@ -1,14 +1,17 @@
 //! Converts a plan to a query, some of whose vectors must first be read from items.
 
+use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroU32;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_api::{
-    Comparison, Describe, Error, Item, ItemId, Projection, Query, Result, SparseVector, Vector,
+    Comparison, Describe, Error, Filter, GenerationSpec, Item, ItemId, Projection, Query, Result,
+    SparseVector, Vector,
 };
 use raftvec_client::{Session, reserve_read_copies};
 
-use crate::hit_source::HitSource;
+use crate::hit_source::{CONCURRENT_TENANT_COUNT, HitSource};
 use crate::plan::{DEFAULT_LIMIT, Example, Examples, Lookup, Prefetch, Scoring};
 
 /// The vector of a part of a query, as examples that may refer to items.
@@ -51,11 +54,32 @@ pub fn build_query(
 }
 
 impl StoredVector {
+    /// Returns whether one of the examples is an item.
+    pub fn has_item(&self) -> bool {
+        self.iter_ids().next().is_some()
+    }
+
+    /// Returns whether it reads items through a [`Lookup`].
+    pub fn has_lookup(&self) -> bool {
+        self.examples.lookup.is_some() && self.has_item()
+    }
+
+    fn iter_examples(&self) -> impl Iterator<Item = &Example> {
+        let examples = &self.examples;
+        (examples.positive.iter().chain(&examples.negative)).chain(&examples.target)
+    }
+
+    fn iter_ids(&self) -> impl Iterator<Item = &ItemId> {
+        self.iter_examples().filter_map(|example| match example {
+            Example::Item(id) => Some(id),
+            Example::Vector(_) => None,
+        })
+    }
+
     /// Gives the query of `source` this vector, and excludes its items from the hits.
     pub async fn load_into(&self, source: &mut HitSource) -> Result<()> {
         let Examples {
             mode,
-            target,
             positive,
             negative,
             generation,
@@ -63,17 +87,21 @@ impl StoredVector {
             ..
         } = &*self.examples;
         let (mut vectors, mut sparse_vector) = (Vec::new(), None);
-        let examples = positive.iter().chain(negative).chain(target);
-        if let Some(lookup) = &self.examples.lookup
-            && (examples.clone()).any(|example| matches!(example, Example::Item(_)))
-        {
-            check_lookup_model(lookup, &source.get_session(0)?, generation).await?;
+        if let Some(lookup) = self.examples.lookup.as_ref().filter(|_| self.has_item()) {
+            check_lookup_generation(lookup, source, generation).await?;
         }
-        for example in examples {
+        let items = self.read_items(source).await?;
+        for example in self.iter_examples() {
             match example {
                 Example::Vector(vector) => vectors.push(vector.clone()),
                 Example::Item(id) => {
-                    let (tenant_index, item) = self.find_item(source, id).await?;
+                    let (tenant_index, item) = items.get(id).ok_or_else(|| {
+                        Error::not_found(format!(
+                            "query: no item with id {id} has a vector of generation {:?}",
+                            self.get_lookup_name()
+                        ))
+                    })?;
+                    let tenant_index = self.find_searched_tenant(source, *tenant_index)?;
                     (source.excluded_ids).extend(tenant_index.map(|index| (index, id.clone())));
                     vectors.extend(item.find_vector(self.get_lookup_name()).cloned());
                     sparse_vector =
@@ -133,81 +161,116 @@ impl StoredVector {
         lookup.map_or(&self.examples.generation, |lookup| &lookup.generation)
     }
 
-    /// Also returns the index of the item's tenant, if the query searches that.
-    async fn find_item(&self, source: &HitSource, id: &ItemId) -> Result<(Option<usize>, Item)> {
+    /// Returns the examples' items that have the vector, each with the index of its tenant.
+    async fn read_items(&self, source: &HitSource) -> Result<HashMap<ItemId, (usize, Item)>> {
         let (name, lookup) = (self.get_lookup_name(), self.examples.lookup.as_ref());
+        let ids = Vec::from_iter(BTreeSet::from_iter(self.iter_ids().cloned()));
+        let mut items = HashMap::new();
+        if ids.is_empty() {
+            return Ok(items);
+        }
         let projection = Projection {
             generations: vec![name.to_owned()],
             ..Projection::new(false, true)
         };
+        let sessions = lookup.map_or(&source.tenants[..], |lookup| {
+            std::slice::from_ref(&lookup.session)
+        });
+        let concurrent_count = sessions.len().min(CONCURRENT_TENANT_COUNT);
+        let filter = Filter::has_id(ids.iter().cloned());
         let _reservation =
-            reserve_read_copies(None, Some(&projection), None, source.tenants.len())?;
-        let tenant_count = lookup.map_or(source.tenants.len(), |_| 1);
-        let reads = (0..tenant_count).map(async |tenant_index| {
-            let mut session = source.get_session(tenant_index)?;
-            if let Some(lookup) = lookup {
-                session = lookup.session.with_timeout(session.get_read_timeout());
-            }
-            let item = session
-                .get(vec![id.clone()], projection.clone())
-                .await?
-                .pop();
-            let item = item.filter(|item| {
+            reserve_read_copies(Some(&filter), Some(&projection), None, concurrent_count)?;
+        let read_tenant = async |tenant_index: usize| {
+            let session = source.context.bind_session(&sessions[tenant_index])?;
+            Ok::<_, Error>((
+                tenant_index,
+                session.get(ids.clone(), projection.clone()).await?,
+            ))
+        };
+        let mut pages = stream::iter(0..sessions.len())
+            .map(read_tenant)
+            .buffered(concurrent_count);
+        while let Some((tenant_index, mut page)) = pages.try_next().await? {
+            page.retain(|item| {
                 item.find_vector(name).is_some() || item.find_sparse_vector(name).is_some()
             });
-            Ok::<_, Error>(item.map(|item| (tenant_index, item)))
-        });
-        let mut items = try_join_all(Vec::from_iter(reads))
-            .await?
-            .into_iter()
-            .flatten();
-        let (tenant_index, item) = items.next().ok_or_else(|| {
-            Error::not_found(format!(
-                "query: no item with id {id} has a vector of generation {name:?}"
-            ))
-        })?;
-        if let Some((other_index, _)) = items.next() {
-            let [first, second] =
-                [tenant_index, other_index].map(|index| source.tenants[index].get_tenant());
-            return Err(Error::invalid_argument(format!(
-                "query: id {id} exists in tenants {first:?} and {second:?}; send its vector instead"
-            )));
+            for item in page {
+                let id = item.id.clone().unwrap_or_default();
+                if let Some((other_index, _)) = items.insert(id.clone(), (tenant_index, item)) {
+                    let [first, second] =
+                        [other_index, tenant_index].map(|index| sessions[index].get_tenant());
+                    return Err(Error::invalid_argument(format!(
+                        "query: id {id} exists in tenants {first:?} and {second:?}; send its vector instead"
+                    )));
+                }
+            }
         }
-        let tenant_index = lookup.map_or(Some(tenant_index), |lookup| {
-            // Either may name its collection by an alias.
-            source.tenants.iter().position(|session| {
-                session.get_tenant() == lookup.session.get_tenant()
-                    && session.find_collection_uuid() == lookup.session.find_collection_uuid()
-            })
-        });
-        Ok((tenant_index, item))
+        Ok(items)
+    }
+
+    /// Returns the index in `source` of a tenant of [`Self::read_items`], if the query searches that.
+    fn find_searched_tenant(
+        &self,
+        source: &HitSource,
+        tenant_index: usize,
+    ) -> Result<Option<usize>> {
+        let Some(lookup) = &self.examples.lookup else {
+            return Ok(Some(tenant_index));
+        };
+        let mut names = source.tenants.iter().map(Session::get_tenant);
+        let index = names.position(|name| name == lookup.session.get_tenant());
+        Ok(is_searched_collection(lookup, source)?
+            .then_some(index)
+            .flatten())
     }
 }
 
-/// Fails if the generation of `lookup` and `generation` of `session` record different models.
-async fn check_lookup_model(lookup: &Lookup, session: &Session, generation: &str) -> Result<()> {
-    let lookup_session = lookup.session.with_timeout(session.get_read_timeout());
-    let models = try_join(
-        fetch_model(&lookup_session, &lookup.generation),
-        fetch_model(session, generation),
+/// Either may name its collection by an alias. Both must have had a response.
+fn is_searched_collection(lookup: &Lookup, source: &HitSource) -> Result<bool> {
+    let lookup_session = source.context.bind_schema_session(&lookup.session)?;
+    Ok(
+        lookup_session.find_collection_uuid()
+            == source.get_schema_session()?.find_collection_uuid(),
+    )
+}
+
+/// Fails if the vectors of `lookup` may be of another model than those of `generation`. The
+/// generations of one collection are, unless they record the same one.
+async fn check_lookup_generation(
+    lookup: &Lookup,
+    source: &HitSource,
+    generation: &str,
+) -> Result<()> {
+    let lookup_session = source.context.bind_schema_session(&lookup.session)?;
+    let session = source.get_schema_session()?;
+    let specs = try_join(
+        fetch_generation(&lookup_session, &lookup.generation),
+        fetch_generation(&session, generation),
     );
-    match models.await? {
-        (Some(lookup_model), Some(model)) if lookup_model != model => {
-            Err(Error::invalid_argument(format!(
-                "query: lookup_from reads generation {:?} of model {lookup_model:?}, but generation {generation:?} has model {model:?}",
-                lookup.generation
-            )))
-        }
-        _ => Ok(()),
+    let (Some(lookup_spec), Some(spec)) = specs.await? else {
+        return Ok(());
+    };
+    let (lookup_name, lookup_model, model) = (&lookup.generation, &lookup_spec.model, &spec.model);
+    let has_models = !lookup_model.is_empty() && !model.is_empty();
+    if has_models && lookup_model != model {
+        return Err(Error::invalid_argument(format!(
+            "query: lookup_from reads generation {lookup_name:?} of model {lookup_model:?}, but generation {generation:?} has model {model:?}"
+        )));
     }
+    let is_same_generation = lookup_name == generation || lookup_spec.name == spec.name;
+    if !has_models && !is_same_generation && is_searched_collection(lookup, source)? {
+        return Err(Error::invalid_argument(format!(
+            "query: lookup_from reads generation {lookup_name:?}, but the query searches generation {generation:?} of the same collection; both must record the same model"
+        )));
+    }
+    Ok(())
 }
 
-/// Returns `None` if `generation` does not exist or records no model.
-async fn fetch_model(session: &Session, generation: &str) -> Result<Option<String>> {
+/// Returns `None` if `name` is no generation.
+async fn fetch_generation(session: &Session, name: &str) -> Result<Option<GenerationSpec>> {
     let generations = session.describe(Describe::default()).await?.generations;
-    let status = (generations.into_iter()).find(|status| status.has_name(generation));
-    let model = status.and_then(|status| Some(status.spec?.model));
-    Ok(model.filter(|model| !model.is_empty()))
+    let status = (generations.into_iter()).find(|status| status.has_name(name));
+    Ok(status.and_then(|status| status.spec))
 }
 
 /// The first `positive_count` of `vectors` are the positive examples.

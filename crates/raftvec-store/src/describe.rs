@@ -1,5 +1,6 @@
 //! Describes the tenants, generations and payload indexes of one view.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use raftvec_api::{
@@ -47,8 +48,8 @@ impl View {
             _ => vec![tenant_name],
         };
         for name in declared_names {
-            if let Some(declaration) =
-                (self.find_visible_tenant(name)?).and_then(|tenant| tenant.declaration.as_ref())
+            if let Some(tenant) = self.find_visible_tenant(name)?
+                && let Some(declaration) = &tenant.declaration
             {
                 add_declared_items(&mut description, declaration, &self.get_layout(name));
             }
@@ -73,10 +74,20 @@ impl View {
         Ok(description)
     }
 
-    /// Returns a tenant's record as reads see it, which is that before an unfinished bulk write.
-    fn find_visible_tenant(&self, name: &str) -> Result<Option<&Tenant>> {
+    /// Returns a tenant's record as reads see it, which is that before an unfinished bulk write. A
+    /// deletion that marks the tenant is visible from its first entry, since its reads fail from then on.
+    fn find_visible_tenant(&self, name: &str) -> Result<Option<Cow<'_, Tenant>>> {
+        let Some(tenant) = self.tenants.get(name) else {
+            return Ok(None);
+        };
+        if tenant.extension.is_deleted && tenant.extension.bulk_write.is_some() {
+            let mut tenant = tenant.clone();
+            tenant.item_count = 0;
+            (tenant.coverages.iter_mut()).for_each(|coverage| coverage.vector_count = 0);
+            return Ok(Some(Cow::Owned(tenant)));
+        }
         let earlier_tenant = self.select_view(name)?.tenants.get(name);
-        Ok((self.tenants.get(name)).map(|tenant| earlier_tenant.unwrap_or(tenant)))
+        Ok(Some(Cow::Borrowed(earlier_tenant.unwrap_or(tenant))))
     }
 
     fn compute_visible_totals(&self) -> Result<TenantTotals> {
@@ -85,7 +96,7 @@ impl View {
             let tenants = self.tenants.get(name).zip(self.find_visible_tenant(name)?);
             if let Some((tenant, visible_tenant)) = tenants {
                 totals.subtract_tenant(tenant);
-                totals.add_tenant(visible_tenant);
+                totals.add_tenant(&visible_tenant);
             }
         }
         Ok(totals)
@@ -98,7 +109,7 @@ impl View {
     ) -> Result<Vec<TenantStatus>> {
         let mut statuses = Vec::new();
         for (name, tenant) in self.select_named_tenants(tenant_name) {
-            let tenant = self.find_visible_tenant(name)?.unwrap_or(tenant);
+            let tenant = &*(self.find_visible_tenant(name)?).unwrap_or(Cow::Borrowed(tenant));
             // Another shard may be the home of a deleted tenant, and list it without knowing that.
             // A router also needs a deleted tenant's own activations, because they refuse a drop.
             let is_deleted = tenant.extension.is_deleted;

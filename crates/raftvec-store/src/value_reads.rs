@@ -3,8 +3,8 @@
 use bytes::BytesMut;
 use raftvec_api::limits::MAX_FACET_VALUE_COUNT;
 use raftvec_api::{
-    Conversion, Error, ExactNumber, Facet, OrderedItem, OrderedItems, OrderedScroll,
-    PayloadFieldType, PayloadPath, Result, ValueCounter, ValueCounts, require_field,
+    Conversion, Error, ExactNumber, Facet, Number, OrderedItem, OrderedItems, OrderedScroll,
+    PayloadFieldType, PayloadPath, Result, ValueCounter, ValueCounts, number, require_field,
 };
 use raftvec_resources::{Deadline, get_memory_budget};
 
@@ -62,7 +62,18 @@ impl View {
         scroll: &OrderedScroll,
         deadline: &Deadline,
     ) -> Result<OrderedItems> {
-        let order = require_field("order", scroll.order.as_ref())?.compile()?;
+        let order = require_field("order", scroll.order.as_ref())?;
+        // A client with typed messages reads only the variant of the key's type.
+        let is_float_key =
+            self.indexed_keys.get(&order.key) == Some(&PayloadFieldType::Float.into());
+        let convert_value = |value: ExactNumber| {
+            let float = value.to_float();
+            match is_float_key && ExactNumber::from(number::Kind::Float(float)) == value {
+                true => Number::from(float),
+                false => Number::from(value),
+            }
+        };
+        let order = order.compile()?;
         let tenant = self.get_tenant(tenant_name);
         let filter = self.create_item_filter(&tenant, scroll.filter.as_ref(), deadline)?;
         let limit = scroll.limit as usize;
@@ -92,7 +103,7 @@ impl View {
                 self.project_item(location, scroll.projection.as_ref(), &mut buffer, deadline)?;
             size.add_element(OrderedItem {
                 item: Some(item),
-                value: Some(value.into()),
+                value: Some(convert_value(value)),
             })
         });
         Ok(OrderedItems {

@@ -108,6 +108,9 @@ impl ReadRequest {
         )?;
         let operation = require_field("operation", self.operation.as_ref())?;
         target.check_documents_embedded(|| operation.has_document())?;
+        if self.view_pin.is_some() {
+            require_field("target.route", target.route.as_ref())?;
+        }
         match operation {
             Operation::Query(query) => {
                 if query.view.is_some() {

@@ -22,6 +22,8 @@ pub(crate) struct Destination {
     pub class: RequestClass,
     /// Restricts the call to a single attempt on this node.
     pub node_id: Option<u64>,
+    /// Has the view that a read needs, so it gets the first attempt unless it is silent.
+    pub preferred_node_id: Option<u64>,
 }
 
 impl Destination {
@@ -61,8 +63,11 @@ impl ShardState {
             candidates.min_by_key(|replica| {
                 let load = replica.estimate_load(destination.class);
                 let is_refused = !replica.admits(read);
+                let health = replica.get_health();
+                let is_preferred = destination.preferred_node_id == Some(replica.get_node_id());
                 (
-                    replica.get_health(),
+                    !is_preferred || health == Health::Silent,
+                    health,
                     is_refused,
                     load,
                     rand::random::<u32>(),
@@ -111,6 +116,9 @@ impl ShardState {
         };
         let (replica, send_time) = (self.replicas.load().iter())
             .filter(|replica| destination.allows_node(replica.get_node_id()))
+            .filter(|replica| {
+                (destination.preferred_node_id).is_none_or(|id| id == replica.get_node_id())
+            })
             .filter(|replica| replica.get_health() == Health::Healthy && replica.admits(read))
             .filter(|replica| replica.estimate_latency(destination.class) <= max_latency)
             .find_map(join_open_batch)

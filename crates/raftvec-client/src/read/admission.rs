@@ -16,9 +16,14 @@ pub(crate) fn is_lookup(operation: &Operation) -> bool {
     }
 }
 
-/// Draws the rank of `route`. Fails if all healthy replicas of one of its shards would refuse it.
-pub(crate) fn admit_lookup(route: &mut Route<'_>) -> Result<()> {
-    route.admission_rank = Some(rand::random_range(1..=MAX_ADMISSION_RANK));
+pub(crate) fn draw_admission_rank() -> u32 {
+    rand::random_range(1..=MAX_ADMISSION_RANK)
+}
+
+/// Gives `route` the rank of its request, or else a new one. Fails if all healthy replicas of one of
+/// its shards would refuse it.
+pub(crate) fn admit_lookup(route: &mut Route<'_>, request_rank: Option<u32>) -> Result<()> {
+    route.admission_rank = Some(request_rank.unwrap_or_else(draw_admission_rank));
     let read = route.get_ranked_read();
     for &shard_index in &route.shard_indexes {
         let replicas = route.get_shard(shard_index)?.replicas.load();

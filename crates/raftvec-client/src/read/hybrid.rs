@@ -284,11 +284,12 @@ impl Reader<'_> {
         let (response, reservation) = reserve_shard_result(Ok(response));
         let mut response = response?;
         let token = response.token.take().unwrap_or_default();
+        let position = (response.view_position).or(token.positions.get(&shard_index).copied());
         Ok(ShardAnswer {
             result: extract_query_result(response)?,
             source: AnswerSource {
                 node_id,
-                position: token.positions.get(&shard_index).copied(),
+                position,
                 latency: start_time.elapsed(),
             },
             token,
@@ -302,7 +303,9 @@ impl Reader<'_> {
         operation: &Operation,
         source: Option<AnswerSource>,
     ) -> Result<(ReadResponse, u64)> {
-        match source.filter(|_| self.node_id.is_none()) {
+        let is_pinned =
+            || (self.views).is_some_and(|views| views.has_view(self.route, shard_index));
+        match source.filter(|_| self.node_id.is_none() && !is_pinned()) {
             Some(source) => {
                 Box::pin(self.read_preferred_replica(shard_index, operation, source)).await
             }

@@ -162,6 +162,7 @@ pub(crate) fn merge_read_results(
     };
     Ok(ReadResponse {
         admission_limit: 0,
+        view_position: None,
         queue_delay_us: 0,
         token: Some(token),
         result: Some(result),

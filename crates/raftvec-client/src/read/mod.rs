@@ -7,6 +7,7 @@ pub(crate) mod fan_out_memory;
 mod hybrid;
 pub(crate) mod layout_refresh;
 pub(crate) mod merge;
+pub(crate) mod pinned_views;
 mod term_weights;
 
 use std::collections::HashSet;
@@ -19,7 +20,7 @@ use raftvec_api::limits::{MAX_FACET_VALUE_COUNT, MAX_MESSAGE_BYTES};
 use raftvec_api::read_request::Operation;
 use raftvec_api::{
     Count, Describe, Description, Facet, Filter, Get, ItemId, Projection, Query, ReadRequest,
-    ReadResponse, Result, Scroll, SessionToken, read_response,
+    ReadResponse, Result, Scroll, SessionToken, ViewPin, read_response,
 };
 use raftvec_resources::Reservation;
 
@@ -29,6 +30,8 @@ use crate::read::admission::is_lookup;
 use crate::read::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
 use crate::read::fan_out_memory::reserve_read_copies;
 use crate::read::merge::{extract_count, extract_description, extract_page, merge_read_results};
+use crate::read::pinned_views::PinnedViews;
+use crate::read::term_weights::{apply_cursor_statistics, needs_cursor_statistics};
 use crate::replicas::batching::Dispatch;
 use crate::replicas::replica::RequestClass;
 use crate::routing::Route;
@@ -43,6 +46,27 @@ pub(crate) struct Reader<'a> {
     /// Supplies the tokens and the staleness bound.
     pub request: &'a ReadRequest,
     pub node_id: Option<u64>,
+    pub views: Option<&'a PinnedViews>,
+}
+
+/// The shard of a read, and the state that must answer it.
+#[derive(Clone, Copy)]
+struct ShardRead {
+    shard_index: u32,
+    /// Without one, the read is linearizable.
+    token_position: Option<u64>,
+    view_pin: Option<ViewPin>,
+    preferred_node_id: Option<u64>,
+}
+
+impl ShardRead {
+    fn classify_read(&self, operation: &Operation) -> RequestClass {
+        match self.token_position {
+            _ if !is_lookup(operation) => RequestClass::Scan,
+            Some(_) => RequestClass::SessionLookup,
+            None => RequestClass::LinearizableLookup,
+        }
+    }
 }
 
 impl<'a> Reader<'a> {
@@ -52,13 +76,35 @@ impl<'a> Reader<'a> {
             route,
             request: &REQUEST,
             node_id: None,
+            views: None,
         }
     }
 
     pub async fn read(&self, operation: &Operation) -> Result<ReadResponse> {
         if matches!(operation, Operation::Describe(_)) && self.route.tenant.is_empty() {
-            return merge_read_results(operation, Box::pin(self.read_all_tenants(operation)).await);
+            return merge_read_results(operation, self.read_all_tenants(operation).boxed().await);
         }
+        match operation {
+            Operation::Query(query)
+                if needs_cursor_statistics(&self.route.collection.spec, query) =>
+            {
+                self.read_with_cursor_statistics(query).boxed().await
+            }
+            _ => self.read_tenant(operation).await,
+        }
+    }
+
+    /// Scores a later page as the first one was scored, whatever has been written since.
+    async fn read_with_cursor_statistics(&self, query: &Query) -> Result<ReadResponse> {
+        let (query, statistics) = apply_cursor_statistics(&self.route.collection.spec, query)?;
+        let mut response = self.read_tenant(&Operation::Query(query)).await?;
+        if let Some(read_response::Result::Query(result)) = &mut response.result {
+            result.statistics = Some(Box::new(statistics));
+        }
+        Ok(response)
+    }
+
+    async fn read_tenant(&self, operation: &Operation) -> Result<ReadResponse> {
         let _reservation = reserve_items(operation)?;
         if let [shard_index] = self.route.shard_indexes[..] {
             if let Operation::Query(query) = operation
@@ -73,9 +119,9 @@ impl<'a> Reader<'a> {
         if let Operation::Query(query) = operation
             && (query.sparse_vector.is_some() || !query.prefetch.is_empty())
         {
-            return Box::pin(self.read_hybrid_query(query)).await;
+            return self.read_hybrid_query(query).boxed().await;
         }
-        Box::pin(self.read_all_shards(operation)).await
+        self.read_all_shards(operation).boxed().await
     }
 
     async fn read_all_shards(&self, operation: &Operation) -> Result<ReadResponse> {
@@ -228,19 +274,42 @@ impl<'a> Reader<'a> {
         Ok(self.read_replica(shard_index, operation).await?.0)
     }
 
-    /// Returns a shard's response, and the id of the node that gave it.
-    async fn read_replica(
-        &self,
+    /// Returns a shard's response, and the id of the node that gave it. It adds no level of `async`,
+    /// since the type of a caller's future is near the compiler's recursion limit.
+    fn read_replica<'b>(
+        &'b self,
         shard_index: u32,
+        operation: &'b Operation,
+    ) -> impl Future<Output = Result<(ReadResponse, u64)>> {
+        let uuid = &self.route.collection.uuid;
+        let read = ShardRead {
+            shard_index,
+            token_position: self.request.get_token_position(uuid, shard_index),
+            view_pin: None,
+            preferred_node_id: None,
+        };
+        match self.views {
+            Some(views) => self
+                .read_pinned_view(views, read, operation)
+                .boxed()
+                .left_future(),
+            None => self.call_replicas(read, operation).right_future(),
+        }
+    }
+
+    async fn call_replicas(
+        &self,
+        read: ShardRead,
         operation: &Operation,
     ) -> Result<(ReadResponse, u64)> {
-        let shard = self.route.get_shard(shard_index)?;
+        let shard = self.route.get_shard(read.shard_index)?;
         let destination = Destination {
-            class: self.classify_read(shard_index, operation),
+            class: read.classify_read(operation),
             node_id: self.node_id,
+            preferred_node_id: read.preferred_node_id,
         };
         let response = call_shard(self.route, shard, destination, |dispatch| async move {
-            let request = self.build_request(shard_index, operation, &dispatch);
+            let request = self.build_request(&read, operation, &dispatch);
             let (connector, host) = (&self.route.topology.connector, &dispatch.replica.host);
             let mut result = connector
                 .read(&host.node, request, dispatch.send_time)
@@ -262,30 +331,20 @@ impl<'a> Reader<'a> {
         Ok(response)
     }
 
-    fn classify_read(&self, shard_index: u32, operation: &Operation) -> RequestClass {
-        match self
-            .request
-            .get_token_position(&self.route.collection.uuid, shard_index)
-        {
-            _ if !is_lookup(operation) => RequestClass::Scan,
-            Some(_) => RequestClass::SessionLookup,
-            None => RequestClass::LinearizableLookup,
-        }
-    }
-
     fn build_request(
         &self,
-        shard_index: u32,
+        read: &ShardRead,
         operation: &Operation,
         dispatch: &Dispatch,
     ) -> ReadRequest {
-        let uuid = &self.route.collection.uuid;
-        let position = self.request.get_token_position(uuid, shard_index);
+        let (uuid, shard_index) = (&self.route.collection.uuid, read.shard_index);
         ReadRequest {
             target: Some(self.route.build_target(shard_index)),
             tokens: Vec::from_iter(
-                position.map(|position| SessionToken::new(uuid, shard_index, position)),
+                (read.token_position)
+                    .map(|position| SessionToken::new(uuid, shard_index, position)),
             ),
+            view_pin: read.view_pin,
             max_staleness_ms: self.request.max_staleness_ms,
             timeout_ms: Some(self.route.compute_node_timeout_ms()),
             is_hedge: dispatch.is_hedge,

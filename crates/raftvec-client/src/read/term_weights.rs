@@ -1,6 +1,8 @@
 //! Weights the sparse parts of a query by the statistics of all shards of its tenant.
 
-use raftvec_api::{CollectionSpec, Query, QueryResult, Result, SparseModifier, require_field};
+use raftvec_api::{
+    CollectionSpec, Error, Query, QueryResult, Result, SparseModifier, require_field,
+};
 use raftvec_sparse::{SparseVector, TermStatistics};
 
 use crate::documents::convert_input_error;
@@ -12,6 +14,35 @@ pub(super) fn needs_statistics(spec: &CollectionSpec, part: &Query) -> bool {
     !part.has_idf_weights
         && field_index
             .is_some_and(|index| spec.sparse_fields[index].modifier() == SparseModifier::Idf)
+}
+
+/// Returns whether `query` is a later page whose cursor has a score that depends on statistics.
+pub(super) fn needs_cursor_statistics(spec: &CollectionSpec, query: &Query) -> bool {
+    (query.search_after.as_ref()).is_some_and(|cursor| cursor.id.is_some())
+        && needs_statistics(spec, query)
+}
+
+/// Returns `query` with the weights of its cursor's statistics, and those statistics.
+pub(super) fn apply_cursor_statistics(
+    spec: &CollectionSpec,
+    query: &Query,
+) -> Result<(Query, raftvec_api::TermStatistics)> {
+    let statistics = (query.search_after.as_ref()).and_then(|cursor| cursor.statistics.clone());
+    let statistics = statistics.ok_or_else(|| {
+        Error::invalid_argument(
+            "search_after.statistics is missing; on a field with the idf modifier, send those that the previous page returned",
+        )
+    })?;
+    let sum = TermStatistics {
+        row_count: statistics.item_count,
+        document_frequencies: statistics.document_frequencies.clone(),
+    };
+    let mut query = apply_statistics(spec, query, &[sum])
+        .map_err(|error| error.add_context("search_after.statistics"))?;
+    if let Some(cursor) = &mut query.search_after {
+        cursor.statistics = None;
+    }
+    Ok((query, statistics))
 }
 
 /// Sums the statistics in the results of one part.

@@ -263,6 +263,7 @@ impl Writer<'_> {
             Destination {
                 class: RequestClass::Write,
                 node_id: self.node_id,
+                preferred_node_id: None,
             },
             |dispatch| async move {
                 let mut target = self.route.build_target(shard.index);

@@ -10,6 +10,7 @@ mod keyed_writes;
 mod latency;
 mod mock;
 mod overload;
+mod pinned_views;
 mod reads;
 mod slow_writes;
 mod stalls;

@@ -63,6 +63,10 @@ pub struct MockCluster {
     pub majority_end_time: Instant,
     pub writes: Mutex<Vec<Call<WriteRequest>>>,
     pub reads: Mutex<Vec<Call<ReadRequest>>>,
+    /// Returns the position of the only view that the replica has.
+    pub get_view_position: fn(&Call<ReadRequest>) -> Option<u64>,
+    /// A node whose reads wait for this long, although it answers pings.
+    pub busy_node: Mutex<Option<(u64, Duration)>>,
     pub has_catalog: bool,
     pub is_forwarding: bool,
     write_script: Script<WriteRequest, ()>,
@@ -121,6 +125,8 @@ impl MockCluster {
             majority_end_time: Instant::now(),
             writes: Mutex::default(),
             reads: Mutex::default(),
+            get_view_position: |_| None,
+            busy_node: Mutex::default(),
             has_catalog: true,
             is_forwarding: false,
             write_script: Box::new(|_| Ok(())),
@@ -268,6 +274,15 @@ impl NodeConnector for MockCluster {
             let election_end_time = *self.election_end_time.lock();
             sleep_until(election_end_time.max(Instant::now() + self.read_index_delay)).await;
         }
+        let view_position = (self.get_view_position)(&call);
+        let pinned_position = call.request.view_pin.and_then(|pin| pin.position);
+        if call.request.is_hedge && pinned_position.is_some() && pinned_position != view_position {
+            return Err(Error::deadline_exceeded("the replica lacks the view"));
+        }
+        let busy_node = *self.busy_node.lock();
+        if let Some((_, delay)) = busy_node.filter(|&(node_id, _)| node_id == node.id) {
+            tokio::time::sleep(delay).await;
+        }
         if !self.evaluation_duration.is_zero() {
             if call.request.is_hedge {
                 return Err(Error::deadline_exceeded("the hedge is expensive"));
@@ -276,6 +291,7 @@ impl NodeConnector for MockCluster {
         }
         Ok(ReadResponse {
             admission_limit: 0,
+            view_position,
             queue_delay_us: self.wait_in_queue(node).await.as_micros() as u32,
             token,
             result: Some((self.read_script)(&call)?),

@@ -21,6 +21,8 @@ use serde_json::Value;
 
 use self::bounded::Bounded;
 
+/// The tenants of one query.
+pub const MAX_SHARD_KEY_COUNT: usize = 100;
 const MAX_QUOTED_VALUE_BYTES: usize = 100;
 
 /// Parses JSON, with an error that names the field.

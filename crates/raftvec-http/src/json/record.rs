@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use raftvec_api::{Hit, Item, ItemPage, KeySelection, Number, Projection, StoredPayload};
+use raftvec_api::{
+    Hit, Item, ItemPage, KeySelection, Number, Projection, StoredPayload, TermStatistics,
+};
 use raftvec_qdrant::Point;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
@@ -14,6 +16,7 @@ use super::PointId;
 use super::bounded::Bounded;
 use super::order::format_number;
 use super::output::PackedVector;
+use super::sparse::JsonStatistics;
 
 /// A tenant as the request named it. It is absent in a collection without tenants.
 pub type ShardKeyJson = Option<Arc<Value>>;
@@ -100,6 +103,7 @@ impl Selection {
             version: item.version,
             score: None,
             order_value: None,
+            statistics: None,
             shard_key: shard_key.clone(),
             payload: projection.payload.then(|| SelectedPayload {
                 json: item.payload,
@@ -151,9 +155,16 @@ pub struct Record {
         serialize_with = "serialize_shard_key"
     )]
     shard_key: Option<Arc<Value>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    statistics: Option<Box<JsonStatistics>>,
 }
 
 impl Record {
+    /// Adds what a cursor from this hit needs besides its score and id.
+    pub fn set_statistics(&mut self, statistics: Vec<TermStatistics>) {
+        self.statistics = Some(Box::new(JsonStatistics(statistics)));
+    }
+
     pub fn with_order_value(mut self, value: Option<Number>) -> Self {
         self.order_value = value.and_then(format_number);
         self

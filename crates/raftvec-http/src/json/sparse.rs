@@ -3,14 +3,43 @@
 use raftvec_api::limits::{MAX_BM25_OPTIONS_BYTES, MAX_SPARSE_TERM_COUNT};
 use raftvec_api::{
     Bm25Options, Document, Error, Result, SparseFieldSpec, SparseModifier, SparseVector, StopWords,
+    TermStatistics,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value, json};
 
 use super::bounded::{Bounded, BoundedList};
-use super::{Ignored, describe_mismatch, parse_json};
+use super::{Ignored, MAX_SHARD_KEY_COUNT, describe_mismatch, parse_json};
 
 const BM25_MODEL_NAMES: [&str; 2] = ["qdrant/bm25", "bm25"];
+
+/// The statistics of a cursor. Each tenant has a list of its item count and each term's document frequency.
+#[derive(Deserialize)]
+#[serde(from = "BoundedList<CountList, MAX_SHARD_KEY_COUNT>")]
+pub struct JsonStatistics(pub Vec<TermStatistics>);
+
+type CountList = BoundedList<u64, { 1 + MAX_SPARSE_TERM_COUNT }>;
+
+impl From<BoundedList<CountList, MAX_SHARD_KEY_COUNT>> for JsonStatistics {
+    fn from(lists: BoundedList<CountList, MAX_SHARD_KEY_COUNT>) -> Self {
+        Self(Vec::from_iter(lists.into_iter().map(|list| {
+            let mut counts = list.into_iter();
+            TermStatistics {
+                item_count: counts.next().unwrap_or(0),
+                document_frequencies: counts.collect(),
+            }
+        })))
+    }
+}
+
+impl Serialize for JsonStatistics {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let lists = self.0.iter();
+        serializer.collect_seq(
+            lists.map(|tenant| [&[tenant.item_count], &tenant.document_frequencies[..]].concat()),
+        )
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

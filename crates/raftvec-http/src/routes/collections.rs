@@ -9,6 +9,7 @@ use raftvec_api::{
     CollectionSpec, Describe, Description, Error, GenerationSpec, Result, SparseFieldSpec, Topology,
 };
 use raftvec_auth::Action;
+use raftvec_client::Session;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -154,11 +155,9 @@ pub async fn check_existence(context: Context) -> HttpResult {
 }
 
 pub async fn get_collection(context: Context) -> HttpResult {
-    let spec = get_spec(&context).await?;
-    let description = context
-        .get_session(None)?
-        .describe(Describe::default())
-        .await?;
+    let open_session = || context.get_session(None);
+    let (spec, description) =
+        describe_with_spec(&context, open_session, Describe::default()).await?;
     let is_indexing = description
         .generations
         .iter()
@@ -262,7 +261,7 @@ async fn look_up_with_fallback<T>(
 }
 
 /// Asks the catalog, since a node's copy may be arbitrarily old.
-async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
+pub async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
     let client = context.get_client(Action::ReadTopology)?;
     let name = &context.path.collection;
     let mut collection = client.fetch_collection(name).await?;
@@ -279,8 +278,8 @@ async fn find_spec(context: &Context) -> Result<Option<CollectionSpec>> {
     Ok(collection.spec)
 }
 
-/// Without the catalog, a node's copy may supply the spec but never proves absence. The caller's
-/// request to the shards then confirms that the collection exists.
+/// Without the catalog, a node's copy may supply the spec but never proves absence. That spec
+/// may be of a deleted collection, so no response may depend on it alone.
 pub async fn get_spec(context: &Context) -> Result<CollectionSpec> {
     let name = &context.path.collection;
     let client = context.get_client(Action::ReadTopology)?;
@@ -290,6 +289,33 @@ pub async fn get_spec(context: &Context) -> Result<CollectionSpec> {
     };
     let spec = look_up_with_fallback(find_spec(context), fallback).await?;
     spec.ok_or_else(|| Error::collection_not_found(name))
+}
+
+/// Returns a description, and the spec of the collection that has given it.
+pub async fn describe_with_spec(
+    context: &Context,
+    open_session: impl FnOnce() -> Result<Session>,
+    describe: Describe,
+) -> Result<(CollectionSpec, Description)> {
+    // It updates the cached topology, as the description does if it finds a successor.
+    get_spec(context).await?;
+    let session = open_session()?;
+    let description = session.describe(describe).await?;
+    let (client, uuid) = (
+        context.get_client(Action::ReadTopology)?,
+        session.find_collection_uuid(),
+    );
+    let topology = client.get_topology().await?;
+    let collection = (topology.collections.iter()).find(|known| Some(&known.uuid) == uuid.as_ref());
+    let spec = collection
+        .and_then(|collection| collection.spec.clone())
+        .ok_or_else(|| {
+            let name = &context.path.collection;
+            Error::unavailable(format!(
+                "collection {name:?} was deleted during the request"
+            ))
+        })?;
+    Ok((spec, description))
 }
 
 #[cfg(test)]

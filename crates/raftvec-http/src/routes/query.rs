@@ -97,8 +97,12 @@ impl HitFormat {
     }
 
     fn format_result(&self, result: SearchResult) -> QueryResponse {
+        let mut points = self.format_hits(result.hits);
+        if let Some(point) = points.last_mut().filter(|_| !result.statistics.is_empty()) {
+            point.set_statistics(result.statistics);
+        }
         QueryResponse {
-            points: self.format_hits(result.hits),
+            points,
             generation: result.generation,
         }
     }

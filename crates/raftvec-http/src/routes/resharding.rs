@@ -6,7 +6,7 @@ use raftvec_auth::Action;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::collections::get_spec;
+use super::collections::describe_with_spec;
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::json::ShardKey;
@@ -58,9 +58,9 @@ pub async fn add_shards(context: Context) -> HttpResult {
 pub async fn get_layouts(context: Context) -> HttpResult {
     // Only a tenant's home shard knows its layout, and that need not be one of the tenant's shards.
     context.get_client(Action::Monitor)?;
-    let spec = get_spec(&context).await?;
-    let session = context.get_session(None)?.with_tenant("");
-    let description = session.describe(Describe { list_tenants: true }).await?;
+    let open_session = || Ok(context.get_session(None)?.with_tenant(""));
+    let (spec, description) =
+        describe_with_spec(&context, open_session, Describe { list_tenants: true }).await?;
     let layouts = description.list_tenant_layouts(&spec).into_iter();
     let tenants = Value::from_iter(layouts.map(|(placement, item_count)| {
         json!({

@@ -8,7 +8,7 @@ use raftvec_api::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::collections::get_spec;
+use super::collections::{find_spec, get_spec};
 use super::writes::execute_write;
 use crate::context::Context;
 use crate::error::HttpResult;
@@ -53,7 +53,12 @@ async fn create_declared_tenant(
 
 pub async fn create_shard_key(context: Context) -> HttpResult {
     let body: ShardKeyBody = context.parse_body()?;
-    let spec = get_spec(&context).await?;
+    let mut spec = get_spec(&context).await?;
+    if !spec.multi_tenant {
+        // No shard confirms a refusal, so it needs the catalog's own spec.
+        let name = &context.path.collection;
+        spec = (find_spec(&context).await?).ok_or_else(|| Error::collection_not_found(name))?;
+    }
     if !spec.multi_tenant {
         let message = format!(
             "collection {:?} has no shard keys: its sharding_method is not \"custom\"",

@@ -50,6 +50,9 @@ pub fn get_command_scope(command: &Bytes) -> Option<u64> {
 
 /// Returns `None` if the result may depend on more than one tenant's items.
 pub fn get_read_scope(request: &ReadRequest) -> Option<u64> {
+    if request.view_pin.is_some_and(|pin| pin.covers_all_tenants) {
+        return None;
+    }
     match request.operation.as_ref()? {
         Operation::Query(_)
         | Operation::Get(_)

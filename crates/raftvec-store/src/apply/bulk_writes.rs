@@ -145,6 +145,8 @@ impl State {
         // Keeping other tenants' earlier views would chain them for as long as bulk writes overlap.
         let earlier_view = Arc::new(View {
             earlier_views: EarlierViews::new(),
+            // It lacks this entry's changes, so it must not use a payload index that has them.
+            applied_index: self.view.applied_index - 1,
             ..self.view.clone()
         });
         let action = match operation {

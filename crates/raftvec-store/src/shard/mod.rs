@@ -13,6 +13,7 @@ mod recorded_writes;
 mod retained_views;
 mod sparse_maintenance;
 mod statistics;
+mod view_selection;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use self::index_sizes::IndexSizeCache;
 pub use self::recorded_writes::RecordedWrites;
 use self::retained_views::RetainedViews;
 pub use self::statistics::ShardStatistics;
+use self::view_selection::get_pinned_position;
 use crate::apply::State;
 use crate::filter::Priority;
 use crate::index_removal::RemovalQueue;
@@ -65,7 +67,7 @@ pub struct Shard {
     /// Equal to the view in `state` whenever that is not locked for writing. It is replaced only
     /// while `removal_queue` is locked.
     published_view: ArcSwap<View>,
-    retained_views: RetainedViews,
+    retained_views: RetainedViews<View>,
     index_sizes: IndexSizeCache,
     client_count: AtomicUsize,
 }
@@ -100,7 +102,7 @@ impl Shard {
     pub fn read_until(&self, request: &ReadRequest, deadline: &Deadline) -> Result<ReadResponse> {
         let operation = require_field("operation", request.operation.as_ref())?;
         let scope = Scope::from_read(operation);
-        let result = self.evaluate_read(request.target.as_ref(), operation, deadline);
+        let result = self.evaluate_read(request, operation, deadline);
         confirm_loaded_files();
         self.published_view.load().check_availability()?;
         result.map_err(|error| {
@@ -110,26 +112,23 @@ impl Shard {
 
     fn evaluate_read(
         &self,
-        target: Option<&Target>,
+        request: &ReadRequest,
         operation: &Operation,
         deadline: &Deadline,
     ) -> Result<ReadResponse> {
-        let scope = Scope::from_read(operation);
-        let position = match operation {
-            Operation::Query(query) => query.view.as_ref().and_then(|request| request.position),
-            Operation::Get(get) => get.position,
-            _ => None,
+        let (target, scope) = (request.target.as_ref(), Scope::from_read(operation));
+        let Some(mut selected) = self.select_view(request, scope)? else {
+            return self.report_lost_view(request);
         };
-        let mut view = (position.and_then(|position| self.retained_views.find_view(position)))
-            .map_or_else(|| self.published_view.load(), Guard::from_inner);
+        let view = &mut selected.view;
         let tenant = view.check_target(target, scope)?;
         let mut result = match operation {
             Operation::Query(query) => ReadResult::Query(
                 view.select_view(tenant)?
                     .evaluate_query(tenant, query, deadline)?,
             ),
-            Operation::Get(get) if position.is_some() => {
-                let has_position = position == Some(view.applied_index);
+            Operation::Get(get) if get.position.or(get_pinned_position(request)).is_some() => {
+                let has_position = get.position.is_none_or(|index| index == view.applied_index);
                 let view = view.select_view(tenant)?;
                 let locations = match has_position {
                     true => view.search_items(tenant, &get.ids, deadline)?,
@@ -139,7 +138,7 @@ impl Shard {
             }
             Operation::Get(get) => {
                 let mut locations;
-                (view, locations) = self.locate_items(target, &get.ids)?;
+                (*view, locations) = self.locate_items(target, &get.ids)?;
                 let has_bulk_write = view.earlier_views.contains_key(tenant);
                 let view = view.select_view(tenant)?;
                 if has_bulk_write {
@@ -177,20 +176,11 @@ impl Shard {
         };
         // A filter that was stopped has returned arbitrary matches.
         check_deadline(deadline, 0)?;
-        if let (Operation::Query(query), ReadResult::Query(result)) = (operation, &mut result)
-            && let Some(request) = &query.view
-        {
-            let mut retention_ms = request.retention_ms;
-            if let Some(omitted_data) = &mut result.omitted_data {
-                omitted_data.position = view.applied_index;
-                retention_ms = retention_ms.max(request.omitted_data_retention_ms);
-            }
-            self.retained_views.retain_view(&view, retention_ms);
-        }
         Ok(ReadResponse {
             admission_limit: 0,
             queue_delay_us: 0,
             token: Some(view.create_scoped_token(tenant, scope)),
+            view_position: self.retain_view(request, &selected, &mut result),
             result: Some(result),
         })
     }

@@ -140,6 +140,7 @@ impl Shard {
     }
 
     fn remove_unreachable_rows(&self) {
+        self.retained_views.release_expired_views();
         let mut queue = self.removal_queue.lock();
         queue.remove_unreachable_rows(&self.published_view.load());
     }

@@ -134,6 +134,30 @@ fn large_deletes_are_invisible_until_their_last_step_and_survive_restarts() {
     assert_eq!(replica.count_items(None), Ok(0));
 }
 
+#[test]
+fn tenant_whose_reads_fail_during_its_deletion_is_not_described() {
+    let mut replica = create_replica(34_000);
+    let deletion = Write::DeleteTenant(DeleteTenant {
+        prevents_revival: true,
+        ..DeleteTenant::default()
+    });
+    let request = replica.create_request(deletion, None);
+    let plan = replica.plan_write(&request, None);
+    replica.apply_plan(&request, &plan).unwrap();
+    assert!(replica.shard.has_bulk_write(TENANT));
+    assert_eq!(
+        replica.count_items(None).unwrap_err().code(),
+        ErrorCode::NotFound
+    );
+    let describe = Read::Describe(Describe { list_tenants: true });
+    let response = replica.select_tenant("").read(describe).unwrap();
+    let Some(read_response::Result::Description(description)) = response.result else {
+        panic!("unexpected response {response:?}");
+    };
+    let counts = description.tenants.iter().map(|tenant| tenant.item_count);
+    assert_eq!((description.item_count, counts.sum::<u64>()), (10, 10));
+}
+
 fn replace_matches(filter: Filter, items: impl IntoIterator<Item = Item>) -> Write {
     Write::ConditionalUpsert(ConditionalUpsert {
         items: Vec::from_iter(items),
@@ -154,6 +178,24 @@ fn large_replacement_is_invisible_until_its_last_step_and_survives_restarts() {
     let retry = replica.try_write_with_id(replacement, create_write_id());
     let version = replica.get_items([34_000]).unwrap()[0].version;
     assert_eq!(retry.unwrap().item_versions, [(0, version)].into());
+}
+
+#[test]
+fn payload_index_from_after_the_first_entry_of_a_replacement_hides_no_item() {
+    let mut replica = create_replica(34_000);
+    let items = (0..2_000).map(|id| create_item(id, id, &["v1"]));
+    let request = replica.create_request(replace_matches(Filter::and([]), items), None);
+    let plan = replica.plan_write(&request, None);
+    replica.apply_plan(&request, &plan).unwrap();
+    // The counts request an index of the key, which is built from the view of that entry.
+    for _ in 0..10 {
+        assert_eq!(
+            replica.count_items(Some(Filter::range("seed", 0.0..))),
+            Ok(34_000)
+        );
+        while replica.shard.run_index_maintenance() {}
+    }
+    assert!(replica.shard.has_bulk_write(TENANT));
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod items;
 mod model;
 mod moves;
 mod payload_index_files;
+mod pinned_views;
 mod purge;
 mod repeated_ids;
 mod replacement_order;

@@ -16,10 +16,20 @@ pub struct Api {
 
 impl Api {
     pub async fn start() -> Self {
+        Self::start_with_mutation("").await
+    }
+
+    /// Enables the `raftvec_mutation::Mutation` called `name` on every node.
+    pub async fn start_with_mutation(name: &str) -> Self {
+        let options = ClusterOptions::new(env!("CARGO_BIN_EXE_raftvec"), 3);
+        let mut cluster = LocalCluster::create(options).unwrap();
+        for node in &mut cluster.nodes {
+            node.environment = vec![(raftvec_mutation::ENVIRONMENT_VARIABLE.into(), name.into())];
+        }
+        cluster.start_nodes().unwrap();
+        cluster.initialize().await.unwrap();
         Self {
-            cluster: LocalCluster::start(ClusterOptions::new(env!("CARGO_BIN_EXE_raftvec"), 3))
-                .await
-                .unwrap(),
+            cluster,
             client: reqwest::Client::builder().no_proxy().build().unwrap(),
             request_count: Cell::new(0),
         }

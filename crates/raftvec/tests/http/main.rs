@@ -12,6 +12,7 @@ mod large_items;
 mod load_generator;
 mod models;
 mod paging;
+mod pinned_reads;
 mod points;
 mod qdrant_grpc;
 mod routing;

@@ -132,3 +132,27 @@ async fn cursor_passes_scores_that_round_to_negative_zero() {
     let body = json!({"query": [1e-30, 0], "search_after": {"score": 0, "id": 1}});
     assert_eq!(list_ids(&api.call(QUERY, body).await["points"]), json!([2]));
 }
+
+#[tokio::test]
+async fn whole_value_of_a_float_key_is_a_float() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let points = [1.0, 1.5, 2.0].into_iter().enumerate();
+    let points =
+        points.map(|(id, price)| json!({"id": id, "vector": [1, 0], "payload": {"price": price}}));
+    api.call(
+        "PUT /collections/c/points",
+        json!({"points": Value::from_iter(points)}),
+    )
+    .await;
+    let index = json!({"field_name": "price", "field_schema": "float"});
+    api.call("PUT /collections/c/index", index).await;
+    let page = api
+        .call(
+            "POST /collections/c/points/scroll",
+            json!({"order_by": "price"}),
+        )
+        .await;
+    let values = page["points"].as_array().unwrap().iter();
+    let values = Value::from_iter(values.map(|point| point["order_value"].clone()));
+    assert_eq!(values.to_string(), "[1.0,1.5,2.0]");
+}

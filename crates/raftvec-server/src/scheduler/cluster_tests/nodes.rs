@@ -117,6 +117,7 @@ impl SimulatedNode {
             admission_limit,
             queue_delay_us: mean_wait.as_micros() as u32,
             token: None,
+            view_position: None,
             result: Some(read_response::Result::Query(QueryResult::default())),
         }));
     }

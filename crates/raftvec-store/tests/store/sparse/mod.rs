@@ -165,7 +165,7 @@ fn check_queries(reader: &Reader, seed: u64) {
                 Box::new(QueryCursor {
                     id: Some(id.clone()),
                     score: *score,
-                    is_inclusive: false,
+                    ..QueryCursor::default()
                 })
             });
         }

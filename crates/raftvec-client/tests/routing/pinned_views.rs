@@ -1,0 +1,148 @@
+//! The reads of one request share a collection, an admission rank and one view of each shard.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use raftvec_api::*;
+use raftvec_client::{PinnedViews, Session, ViewScope};
+use tokio::time::Instant;
+
+use crate::mock::*;
+
+fn pin_views(session: &Session, scope: ViewScope) -> (Arc<PinnedViews>, Session) {
+    let views = Arc::new(PinnedViews::new(scope, std::time::Instant::now()));
+    (views.clone(), session.clone().with_pinned_views(views))
+}
+
+/// Only the first replica that is asked has a view at the position that it returns.
+fn create_cluster() -> MockCluster {
+    let mut cluster = MockCluster::new(1).with_tenants();
+    cluster.get_view_position = |call| Some(LOG_INDEX + call.node_id);
+    cluster.script_reads(|_| Ok(read_response::Result::Page(ItemPage::default())))
+}
+
+async fn read_item(session: &Session, tenant: &str) -> Result<Vec<Item>> {
+    let session = session.with_tenant(tenant).with_linearizable_reads();
+    session.get(build_ids([1]), Projection::default()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_reads_of_tenants_use_the_view_of_the_first() {
+    let (cluster, session) = create_cluster().open_session();
+    let scope = ViewScope {
+        covers_all_tenants: true,
+        ..ViewScope::default()
+    };
+    let (_, session) = pin_views(&session, scope);
+    let tenants = Vec::from_iter((0..30).map(|index| format!("t{index}")));
+    (try_join_all(tenants.iter().map(|name| read_item(&session, name))).await).unwrap();
+    let reads = cluster.reads.lock();
+    let first_pin = reads[0].request.view_pin.unwrap();
+    assert!(first_pin.covers_all_tenants && first_pin.position.is_none());
+    assert!(reads[0].request.tokens.is_empty());
+    assert_eq!(reads.len(), tenants.len());
+    for call in &reads[1..] {
+        let position = call.request.view_pin.unwrap().position;
+        assert_eq!(position, Some(LOG_INDEX + reads[0].node_id));
+        assert_eq!(call.node_id, reads[0].node_id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_of_one_tenant_serve_no_other() {
+    let (_, session) = create_cluster().open_session();
+    let (views, session) = pin_views(&session, ViewScope::default());
+    read_item(&session, "acme").await.unwrap();
+    assert!(read_item(&session, "globex").await.is_err() && views.is_lost());
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_on_a_silent_replica_is_reported_as_lost() {
+    let (cluster, session) = create_cluster().open_session();
+    let (views, session) = pin_views(&session, ViewScope::default());
+    read_item(&session, "acme").await.unwrap();
+    let node_id = cluster.reads.lock()[0].node_id;
+    cluster.silent_node_ids.lock().push(node_id);
+    let start_time = Instant::now();
+    assert!(read_item(&session, "acme").await.is_err() && views.is_lost());
+    assert!(start_time.elapsed() < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_replica_with_the_view_is_awaited() {
+    let (cluster, session) = create_cluster().open_session();
+    let (_, session) = pin_views(&session, ViewScope::default());
+    read_item(&session, "acme").await.unwrap();
+    // Its reads wait, and it still answers pings.
+    let node_id = cluster.reads.lock()[0].node_id;
+    *cluster.busy_node.lock() = Some((node_id, Duration::from_secs(2)));
+    read_item(&session, "acme").await.unwrap();
+    assert!(
+        cluster
+            .reads
+            .lock()
+            .iter()
+            .any(|call| call.request.is_hedge)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_pin_no_view_still_answer() {
+    let mut cluster = create_cluster();
+    cluster.get_view_position = |_| None;
+    let (_, session) = pin_views(&cluster.open_session().1, ViewScope::default());
+    for _ in 0..3 {
+        read_item(&session, "acme").await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_request_have_one_admission_rank() {
+    let (cluster, session) = create_cluster().open_session();
+    let session = session.with_shared_admission_rank();
+    for session in [&session, &session, &session.open_related_session("items")] {
+        read_item(session, "acme").await.unwrap();
+    }
+    let reads = cluster.reads.lock();
+    let ranks = HashSet::<_>::from_iter(reads.iter().map(|call| call.request.admission_rank));
+    assert_eq!(ranks.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_does_not_continue_in_a_collection_of_the_same_name() {
+    let stop_at_deletion = |index: usize, route: &ShardRoute| match &*route.collection_uuid {
+        UUID if index > 0 => Err(Error::new(ErrorCode::StaleTopology, "no such replica")),
+        _ => Ok(()),
+    };
+    let cluster =
+        MockCluster::new(1).script_writes(move |call| stop_at_deletion(call.index, &call.route));
+    let (cluster, session) = cluster.open_session();
+    let pinned_session = session.clone().with_pinned_collection();
+    pinned_session.delete(build_ids([1])).await.unwrap();
+    cluster.topology.lock().collections[0].uuid = "second".into();
+    cluster.topology.lock().version += 1;
+    let error = pinned_session.delete(build_ids([2])).await.unwrap_err();
+    assert!(
+        error.message.contains("deleted during the request"),
+        "{error}"
+    );
+    assert!(pinned_session.count(None).await.is_err());
+    session.delete(build_ids([2])).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_is_refused_only_by_a_collection_that_the_catalog_confirms() {
+    for (has_catalog, expected_code) in [
+        (true, ErrorCode::InvalidArgument),
+        (false, ErrorCode::Unavailable),
+    ] {
+        let mut cluster = MockCluster::new(1);
+        cluster.has_catalog = has_catalog;
+        let error = read_item(&cluster.open_session().1, "acme")
+            .await
+            .unwrap_err();
+        assert_eq!(error.code(), expected_code);
+    }
+}

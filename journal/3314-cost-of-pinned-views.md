@@ -1,0 +1,3 @@
+# 3314: The cost of pinned views
+
+Not measured yet.
