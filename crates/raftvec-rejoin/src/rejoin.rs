@@ -421,6 +421,12 @@ impl<L: Clone + Ord> Rejoin<L> {
         self.create_poll(local, [replies; 2]).has_same_responders()
     }
 
+    /// Returns whether a replica that answered the override is known to have lost data.
+    pub fn has_damaged_responder(&self) -> bool {
+        matches!(&self.override_state, OverrideState::Applied(responders)
+            if responders.values().any(|&has_lost_data| has_lost_data))
+    }
+
     /// Returns whether the override is in effect.
     pub fn is_forced(&self) -> bool {
         self.override_state != OverrideState::Absent

@@ -24,6 +24,8 @@ use crate::instance::Instance;
 use crate::raft::{Members, RaftLog, StoredMembership};
 use crate::{GroupId, NodeId, ReplicationError};
 
+const REVOCATION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 type Result<T> = std::result::Result<T, ReplicationError>;
 
 /// The catalog's record of revoked demotions: for each group an epoch, which starts at 0.
@@ -142,6 +144,23 @@ impl Group {
         is_overridden
     }
 
+    /// Revokes all demotions if an override has yet to do so. Returns whether that is done.
+    pub async fn try_pending_revocation(&self) -> bool {
+        let record = self.get_rejoin_record();
+        let Some(arbiter) = self
+            .get_arbiter()
+            .filter(|_| record.has_pending_revocation())
+        else {
+            return true;
+        };
+        let Some(epoch) = arbiter.read_epoch(self.group_id).await else {
+            return false;
+        };
+        arbiter.revoke_epoch(self.group_id, epoch).await;
+        arbiter.read_epoch(self.group_id).await > Some(epoch)
+            && record.write_pending_revocation(false).is_ok()
+    }
+
     fn get_demotion_delay(&self) -> Duration {
         match self.get_arbiter() {
             Some(_) => self.host.config.demotion_delay,
@@ -151,6 +170,13 @@ impl Group {
 }
 
 impl Instance {
+    /// Completes the revocation of an override that has resumed the group without a catalog leader.
+    pub async fn finish_revocation(&self) {
+        while !self.group.try_pending_revocation().await {
+            sleep(REVOCATION_RETRY_DELAY).await;
+        }
+    }
+
     pub async fn manage_demotions(&self) -> Infallible {
         let mut metrics = self.raft.server_metrics();
         let interval = self.group.host.config.heartbeat_interval;

@@ -109,7 +109,9 @@ impl Instance {
             self.track_leader().boxed(),
             box_endless(self.run_read_rounds()),
             box_endless(join(self.announce_start(), self.monitor_leader()).map(|(_, never)| never)),
-            box_endless(self.manage_demotions()),
+            box_endless(
+                join(self.finish_revocation(), self.manage_demotions()).map(|(_, never)| never),
+            ),
             box_endless(self.monitor_disk_health()),
             box_endless(self.monitor_inbound_requests()),
         ])

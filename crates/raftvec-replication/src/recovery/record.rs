@@ -16,6 +16,7 @@ use crate::raft::{LogId, LogPosition, encode_value, read_value};
 const FLOOR_KEY: &str = "floor";
 const LOST_LOG_KEY: &str = "empty";
 const INCARNATIONS_KEY: &str = "incarnations";
+const PENDING_REVOCATION_KEY: &str = "revoke";
 const TERM_STARTS_KEY: &str = "terms";
 /// Every log batch repeats the stored values.
 const MAX_TERM_START_COUNT: usize = 8;
@@ -57,6 +58,16 @@ impl RejoinRecord {
                 .put_value(LOST_LOG_KEY, encode_value(&has_lost_log))?;
         }
         Ok(())
+    }
+
+    /// Returns whether an override has yet to raise the group's demotion epoch.
+    pub fn has_pending_revocation(&self) -> bool {
+        read_value(&self.store, PENDING_REVOCATION_KEY).unwrap_or(true)
+    }
+
+    pub fn write_pending_revocation(&self, is_pending: bool) -> Result<(), Failure> {
+        let value = encode_value(&is_pending);
+        Ok(self.store.put_value(PENDING_REVOCATION_KEY, value)?)
     }
 
     /// Returns the first applied log id of each recent term, in ascending order, trimmed or not.

@@ -61,7 +61,7 @@ pub(crate) async fn wait_for_rejoin_start(
                         local_state.copy_peer_state(donor, position).await?
                     }
                     Some(WaitReason::ObsoleteVoters(voters)) => {
-                        revoke_unknown_demotions(group, log, &rejoin).await;
+                        revoke_unknown_demotions(group, log, &rejoin).await?;
                         local_state.replace_obsolete_voters(voters).await?
                     }
                     _ => {}
@@ -73,7 +73,7 @@ pub(crate) async fn wait_for_rejoin_start(
                 should_initialize,
             } => {
                 if rejoin.lock().is_forced() {
-                    revoke_unknown_demotions(group, log, &rejoin).await;
+                    revoke_unknown_demotions(group, log, &rejoin).await?;
                     term = get_override_term(term, group.get_unix_time());
                 } else if config.are_disks_confirmed_not_restored {
                     term = get_statement_term(term, group.get_unix_time());
@@ -97,31 +97,30 @@ pub(crate) async fn wait_for_rejoin_start(
 
 /// An unreachable replica may hold a demotion that the override gives up. A later poll would rely
 /// on it, and skip a voter that has the only intact copy of the override's history.
-async fn revoke_unknown_demotions(group: &Group, log: &RaftLog, rejoin: &SharedRejoin) {
+///
+/// Such a demotion was committed on a responder that has since lost it. Unless one is known to have
+/// lost data, the group resumes without a catalog leader, and [`Instance::finish_revocation`] retries.
+async fn revoke_unknown_demotions(
+    group: &Group,
+    log: &RaftLog,
+    rejoin: &SharedRejoin,
+) -> Result<(), Failure> {
     let local = group.create_report(log);
-    let Some(arbiter) = group.get_arbiter().filter(|_| group.supports_roles()) else {
-        return;
-    };
-    if rejoin.lock().have_all_targets_replied(&local)
+    if group.get_arbiter().is_none()
+        || !group.supports_roles()
+        || rejoin.lock().have_all_targets_replied(&local)
         || raftvec_mutation::is_enabled(Mutation::KeepDemotionAfterOverride)
     {
-        return;
+        return Ok(());
     }
-    let mut first_epoch = None;
-    loop {
-        if let Some(epoch) = arbiter.read_epoch(group.group_id).await {
-            if epoch == *first_epoch.get_or_insert(epoch) {
-                arbiter.revoke_epoch(group.group_id, epoch).await;
-            }
-            if arbiter.read_epoch(group.group_id).await > first_epoch {
-                return;
-            }
-        }
+    group.get_rejoin_record().write_pending_revocation(true)?;
+    while !group.try_pending_revocation().await && rejoin.lock().has_damaged_responder() {
         group.set_overridable_wait(Some(
             "waiting for the catalog to record the override".to_owned(),
         ));
         tokio::time::sleep(CATALOG_RETRY_DELAY).await;
     }
+    Ok(())
 }
 
 fn create_config(group: &Group) -> RejoinConfig {

@@ -19,7 +19,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct TestArbiter {
-    epoch: AtomicU64,
+    pub epoch: AtomicU64,
     pub is_down: AtomicBool,
     incarnations: Mutex<BTreeMap<NodeId, u64>>,
 }

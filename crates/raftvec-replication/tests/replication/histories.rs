@@ -201,7 +201,7 @@ async fn empty_disk_does_not_resume_an_overridden_history() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn override_without_a_voter_waits_for_the_catalog() {
+async fn override_with_an_empty_disk_and_without_a_voter_waits_for_the_catalog() {
     let (mut cluster, arbiter, roles @ [survivor, emptied, _]) = start_with_arbiter().await;
     kill_and_demote(&mut cluster, survivor).await;
     arbiter.is_down.store(true, Ordering::SeqCst);
@@ -211,6 +211,28 @@ async fn override_without_a_voter_waits_for_the_catalog() {
     assert!(waiting_for.contains("catalog"), "{waiting_for}");
     arbiter.is_down.store(false, Ordering::SeqCst);
     write_after_override(&mut cluster, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_of_rebooted_disks_revokes_the_demotions_once_the_catalog_returns() {
+    let (mut cluster, arbiter, roles) = start_with_arbiter().await;
+    arbiter.is_down.store(true, Ordering::SeqCst);
+    for node_id in roles {
+        cluster.cut_power(node_id).await;
+    }
+    let resumed = [roles[0], roles[1]];
+    resumed.into_iter().for_each(|id| cluster.start_node(id));
+    sleep(SETTLING_TIME).await;
+    for node_id in resumed {
+        assert!(cluster.get_replica(node_id).force_rejoin());
+    }
+    write_after_override(&mut cluster, 1).await;
+    for node_id in resumed {
+        cluster.restart_node(node_id).await;
+    }
+    arbiter.is_down.store(false, Ordering::SeqCst);
+    let is_revoked = || arbiter.epoch.load(Ordering::SeqCst) > 0;
+    cluster.wait_until("the epoch is raised", is_revoked).await;
 }
 
 /// The lost writes follow an election, so the fork's first election would reuse their term.
