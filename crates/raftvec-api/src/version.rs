@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::{Error, Result, Topology};
+use crate::{Error, Result, ShardRoute, Topology};
 
 /// The formats of release 0.1.0.
 pub const CLUSTER_VERSION_1: u32 = 1;
@@ -20,7 +20,7 @@ pub const CLUSTER_VERSION_4: u32 = 4;
 pub const CLUSTER_VERSION_5: u32 = 5;
 /// The least version at which this build serves clients. Data of earlier versions opens, and serves
 /// once the version has risen.
-pub const MIN_CLUSTER_VERSION: u32 = CLUSTER_VERSION_3;
+pub const MIN_CLUSTER_VERSION: u32 = CLUSTER_VERSION_4;
 /// The greatest version that this build supports, and the version of a new cluster.
 pub const MAX_CLUSTER_VERSION: u32 = CLUSTER_VERSION_5;
 
@@ -46,8 +46,8 @@ impl ClusterVersion {
 }
 
 /// How to upgrade a cluster whose version is below [`MIN_CLUSTER_VERSION`].
-pub const FULL_STOP_UPGRADE_STEP: &str = "stop all nodes of releases before 0.3.0 and start them \
-    upgraded, or do a rolling upgrade to 0.3.0 first";
+pub const FULL_STOP_UPGRADE_STEP: &str = "stop all nodes of releases before 0.4.0 and start them \
+    upgraded, or do a rolling upgrade to 0.4.0 first";
 
 /// Fails with `UNAVAILABLE` if `cluster_version` is less than [`MIN_CLUSTER_VERSION`].
 pub fn check_min_cluster_version(cluster_version: u32) -> Result<()> {
@@ -82,6 +82,19 @@ pub fn check_cluster_version(
         "{feature} requires cluster version {required_version}, but the cluster has version \
          {cluster_version}; upgrade every node that `raftvec cluster status` lists as older"
     )))
+}
+
+impl ShardRoute {
+    /// Creates the route of a sender of this release that knows no layout.
+    pub fn new(collection_uuid: impl Into<String>, shard_index: u32) -> Self {
+        Self {
+            collection_uuid: collection_uuid.into(),
+            shard_index,
+            layout_epoch: Some(0),
+            max_cluster_version: MAX_CLUSTER_VERSION,
+            ..Self::default()
+        }
+    }
 }
 
 impl Topology {

@@ -123,11 +123,7 @@ impl ClusterConnection {
         let node = &self.find_node(node_id).await?;
         Ok(RemoteReplica {
             description: format!("shard {shard_index} on node {:?}", node.name),
-            route: ShardRoute {
-                collection_uuid: collection_uuid.to_owned(),
-                shard_index,
-                ..ShardRoute::default()
-            },
+            route: ShardRoute::new(collection_uuid, shard_index),
             node_id,
             service: self.connector.get_backup_client(node)?,
             pacer: self.start_pacer(node),

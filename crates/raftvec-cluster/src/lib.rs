@@ -44,6 +44,7 @@ pub use catalog::RequestId;
 pub use config::{ClusterConfig, NodeResources};
 pub use load_meter::LoadMeter;
 pub use member::ShardReplica;
+pub use membership::RequestPort;
 pub use node::{ClusterNode, ReplicaScan};
 pub use shard_machine::{ReadTotals, ShardFactory, ShardMachine};
 pub use write_id_set::{WriteIdChange, WriteIdSet};

@@ -12,7 +12,7 @@ use raftvec_api::data_server::DataServer;
 use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_auth::KeyStore;
 use raftvec_client::{Client, GrpcConfig, GrpcConnector};
-use raftvec_cluster::{ClusterConfig, NodeResources};
+use raftvec_cluster::{ClusterConfig, NodeResources, RequestPort};
 use raftvec_log::{LogConfig, LogError, LogStore};
 use raftvec_resources::enable_memory_budget;
 use raftvec_snapshot::OsFileSystem;
@@ -264,6 +264,7 @@ impl Node {
                 shards,
                 router,
                 connector,
+                port: RequestPort::Client,
             },
             scheduler,
             bucket_transfers,
@@ -292,14 +293,14 @@ impl Node {
         }
         let http_routes = http_routes.merge(self.build_public_routes());
         let grpc_routes = self
-            .build_grpc_routes(credentials.api_keys.clone(), stop)
+            .build_grpc_routes(RequestPort::Client, credentials.api_keys.clone(), stop)
             .merge(
                 self.build_qdrant_grpc_routes(credentials.api_keys.clone())
                     .reset_fallback(),
             );
         // Peers authenticate by certificate. Their own messages bypass admission, so that client
         // load cannot cause an election.
-        let peer_routes = self.build_grpc_routes(None, stop);
+        let peer_routes = self.build_grpc_routes(RequestPort::Peer, None, stop);
         let get_handler = |service| self.cluster.get_handler(service);
         let peer_server = PeerServer::new(tcp_config, get_handler, stop.clone());
 
@@ -340,9 +341,18 @@ impl Node {
         }
     }
 
-    fn build_grpc_routes(&self, keys: Option<Arc<KeyStore>>, stop: &CancellationToken) -> Router {
+    fn build_grpc_routes(
+        &self,
+        port: RequestPort,
+        keys: Option<Arc<KeyStore>>,
+        stop: &CancellationToken,
+    ) -> Router {
+        let data_service = DataService {
+            port,
+            ..self.data_service.clone()
+        };
         let data_server =
-            DataServer::new(self.data_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+            DataServer::new(data_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let admin_server = AdminServer::new(AdminService {
             cluster: self.cluster.clone(),
         });
@@ -351,11 +361,7 @@ impl Node {
         let admin_routes = add_element_layer(Routes::new(admin_server).into_axum_router());
         let routes = routes.merge(admin_routes.reset_fallback());
         let routes = add_admission_layer(routes, Protocol::Grpc);
-        let stream_routes = build_stream_routes(
-            self.data_service.clone(),
-            self.scheduler.clone(),
-            stop.clone(),
-        );
+        let stream_routes = build_stream_routes(data_service, self.scheduler.clone(), stop.clone());
         let backup_routes =
             build_backup_routes(self.cluster.clone(), self.bucket_transfers.clone());
         let routes = routes.merge(backup_routes.reset_fallback());

@@ -225,13 +225,11 @@ impl<'a> Route<'a> {
             collection: self.collection.spec.name.clone(),
             tenant: self.tenant.to_owned(),
             route: Some(ShardRoute {
-                unreachable_leader_node_id: None,
-                collection_uuid: self.collection.uuid.clone(),
-                shard_index,
                 layout_epoch: Some(self.layout_epoch),
                 layout_version: self.layout_version,
                 follows_dependencies: self.tenant.is_empty(),
                 supports_sparse_fields: !self.collection.spec.sparse_fields.is_empty(),
+                ..ShardRoute::new(&self.collection.uuid, shard_index)
             }),
         }
     }

@@ -64,6 +64,8 @@ pub(crate) struct NodeContext {
     pub node_id: OnceLock<NodeId>,
     pub catalog: watch::Sender<CatalogCopy>,
     pub cluster_version: ClusterVersion,
+    /// When a proxy, command or Rust client of an earlier release last sent a routed request.
+    pub older_router_request_time: Mutex<Option<Instant>>,
     /// The node that last answered as the catalog leader.
     pub catalog_leader: Mutex<Option<NodeId>>,
     pub contacts: Contacts,
@@ -100,6 +102,7 @@ impl NodeContext {
             node_id: OnceLock::new(),
             catalog: watch::Sender::default(),
             cluster_version: ClusterVersion::new(CLUSTER_VERSION_1),
+            older_router_request_time: Mutex::default(),
             catalog_leader: Mutex::default(),
             contacts: Contacts::default(),
             name_check: NameCheck::default(),

@@ -37,7 +37,7 @@ impl NodeContext {
             match self.request_status(node_id, node).await {
                 Some(status) if status.max_cluster_version < MIN_CLUSTER_VERSION => {
                     Err(Error::failed_precondition(format!(
-                        "node {:?} runs a release before 0.3.0, and this release cannot run beside \
+                        "node {:?} runs a release before 0.4.0, and this release cannot run beside \
                          it; {FULL_STOP_UPGRADE_STEP}",
                         node.name
                     )))
@@ -60,7 +60,7 @@ impl NodeContext {
     pub fn answer_older_node(&self, sender_version: u32, request: &Request) -> Result<Bytes> {
         if matches!(request, Request::Discover) && self.get_state().is_err() {
             return Err(Error::failed_precondition(format!(
-                "node {:?} cannot form a cluster with a release before 0.3.0; upgrade all nodes",
+                "node {:?} cannot form a cluster with a release before 0.4.0; upgrade all nodes",
                 self.config.name
             )));
         }

@@ -13,13 +13,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
-use raftvec_api::{Error, MAX_CLUSTER_VERSION, NodeStatus, Result, Topology};
+use raftvec_api::{Error, MAX_CLUSTER_VERSION, NodeStatus, Result, ShardRoute, Topology};
 use raftvec_replication::{HostOptions, ReplicaHost};
 use raftvec_transport::{Handler, Service};
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::RequestPort;
 use crate::context::{CatalogVerificationLevel, NodeContext, NodeFile, StoredNode};
 use crate::executor::run_executor;
 use crate::load_sampler::run_load_meters;
@@ -210,6 +211,12 @@ impl<S: ShardMachine> ClusterNode<S> {
         member.is_some_and(|member| member.host.is_disk_stalled())
     }
 
+    /// Refuses the sender of `route` if it does not support the cluster version, or else keeps the
+    /// version from rising beyond its support.
+    pub fn admit_router(&self, route: &ShardRoute, port: RequestPort) -> Result<()> {
+        self.get_context().admit_router(route, port)
+    }
+
     /// Describes this node and its replicas.
     pub fn get_node_status(&self) -> NodeStatus {
         let context = self.get_context();
@@ -229,7 +236,8 @@ impl<S: ShardMachine> ClusterNode<S> {
             warnings: Vec::from_iter(
                 context
                     .get_join_address_warning()
-                    .or_else(|| context.get_unanswered_join_warning()),
+                    .or_else(|| context.get_unanswered_join_warning())
+                    .or_else(|| context.get_older_router_warning()),
             ),
             ..NodeStatus::default()
         };

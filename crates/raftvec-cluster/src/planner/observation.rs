@@ -69,6 +69,9 @@ pub(crate) struct ReportExtension {
     /// Whether the node is close to refusing writes for lack of memory.
     #[prost(bool, tag = "30")]
     pub is_memory_low: bool,
+    /// Whether a proxy, command or Rust client that cluster version 5 refuses is using the node.
+    #[prost(bool, tag = "40")]
+    pub has_older_router: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

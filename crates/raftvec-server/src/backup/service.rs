@@ -22,6 +22,7 @@ use raftvec_backup::messages::{
     access_repository, decode_file_id, decode_manifest, encode_file_id,
 };
 use raftvec_backup::{Bucket, ShardFile};
+use raftvec_cluster::RequestPort;
 use raftvec_replication::Seed;
 use raftvec_resources::Reservation;
 use raftvec_snapshot::Manifest;
@@ -95,13 +96,14 @@ fn decode_shard_file(shard: &ShardReplica, id: Option<raftvec_api::FileId>) -> R
 }
 
 /// An old command reserves no memory on the other voters. Its collection stays hidden.
-fn check_restore_command(snapshot: &ShardSnapshot) -> Result<()> {
+fn check_restore_command(cluster: &ClusterNode, snapshot: &ShardSnapshot) -> Result<()> {
     match snapshot.max_item_version {
         0 => Err(create_old_program_error(
             "`raftvec restore`",
             "max_item_version is 0",
         )),
-        _ => Ok(()),
+        _ => (snapshot.route.iter())
+            .try_for_each(|route| cluster.admit_router(route, RequestPort::Client)),
     }
 }
 
@@ -195,7 +197,7 @@ impl Backup for BackupService {
 
     async fn begin_restore(&self, request: Request<ShardSnapshot>) -> GrpcResult<RestoreState> {
         let snapshot = &request.into_inner();
-        check_restore_command(snapshot)?;
+        check_restore_command(&self.cluster, snapshot)?;
         let Some(shard) = self.find_unstarted_shard(&snapshot.route)? else {
             return Ok(RestoreState {
                 finished: true,
@@ -310,7 +312,7 @@ impl Backup for BackupService {
         request: Request<ShardSnapshot>,
     ) -> GrpcResult<FinishRestoreResponse> {
         let snapshot = request.into_inner();
-        check_restore_command(&snapshot)?;
+        check_restore_command(&self.cluster, &snapshot)?;
         if let Some(shard) = self.find_unstarted_shard(&snapshot.route)? {
             let _reservation = reserve_manifest(&snapshot)?;
             let seed = create_seed(&shard, snapshot, self.cluster.get_cluster_version()).await?;

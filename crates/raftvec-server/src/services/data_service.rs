@@ -12,6 +12,7 @@ use raftvec_api::{
 };
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, RequestOptions};
+use raftvec_cluster::RequestPort;
 use tonic::{Request, Response, Status};
 
 use crate::ingress::admission::{BodyReservation, RESPONSE_OVERHEAD_BYTES};
@@ -25,17 +26,7 @@ pub struct DataService {
     pub shards: Arc<ShardService>,
     pub router: Client,
     pub connector: Arc<ForwardingConnector>,
-}
-
-/// Fails for the route of an old proxy or client, which can apply a write twice or in part.
-fn has_route(target: &Option<Target>) -> Result<bool> {
-    match target.as_ref().and_then(|target| target.route.as_ref()) {
-        Some(route) if route.layout_epoch.is_none() => Err(create_old_program_error(
-            "a proxy, command or Rust client",
-            "target.route.layout_epoch is missing",
-        )),
-        route => Ok(route.is_some()),
-    }
+    pub port: RequestPort,
 }
 
 /// Counts a request that failed outside a replica. It names only a tenant that the key covers.
@@ -60,13 +51,25 @@ fn build_options(timeout_ms: Option<u64>) -> RequestOptions {
 }
 
 impl DataService {
+    /// Fails for the route of an old proxy or client, which can apply a write twice or in part.
+    fn has_route(&self, target: &Option<Target>) -> Result<bool> {
+        match target.as_ref().and_then(|target| target.route.as_ref()) {
+            Some(route) if route.layout_epoch.is_none() => Err(create_old_program_error(
+                "a proxy, command or Rust client",
+                "target.route.layout_epoch is missing",
+            )),
+            Some(route) => (self.connector.cluster.admit_router(route, self.port)).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
     pub async fn handle_write(
         &self,
         caller: &Caller,
         mut request: WriteRequest,
     ) -> Result<WriteResponse> {
         let is_routed = (caller.authorize_write(&mut request))
-            .and_then(|()| has_route(&request.target))
+            .and_then(|()| self.has_route(&request.target))
             .inspect_err(|error| count_refusal(error, caller, &request.target))?;
         if !is_routed {
             let target = request.target.clone();
@@ -87,7 +90,7 @@ impl DataService {
         arrival_time: Instant,
     ) -> Result<ReadResponse> {
         let is_routed = (caller.authorize_read(&request))
-            .and_then(|()| has_route(&request.target))
+            .and_then(|()| self.has_route(&request.target))
             .inspect_err(|error| count_refusal(error, caller, &request.target))?;
         if !is_routed {
             let target = request.target.clone();

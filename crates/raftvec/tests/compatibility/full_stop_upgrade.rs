@@ -1,7 +1,7 @@
 //! Starts this build on all the disks of a stopped cluster of each release.
 
 use anyhow::{Result, ensure};
-use raftvec_api::{ErrorCode, FULL_STOP_UPGRADE_STEP, ReplicaStatus};
+use raftvec_api::{ErrorCode, FULL_STOP_UPGRADE_STEP, ForceRejoinRequest, ReplicaStatus};
 use raftvec_harness::{LocalCluster, LocalNode, wait_until};
 use serde_json::json;
 
@@ -40,6 +40,11 @@ async fn entries_of_release_0_3_replay_with_equal_digests() -> Result<()> {
     check_replay("0.3.0").await
 }
 
+#[tokio::test]
+async fn entries_of_release_0_4_replay_with_equal_digests() -> Result<()> {
+    check_replay("0.4.0").await
+}
+
 async fn check_replay(release: &str) -> Result<()> {
     let (_directory, mut cluster, expected) = open_log_archive(release)?;
     cluster.start_nodes()?;
@@ -76,6 +81,39 @@ async fn cluster_of_release_0_1_serves_once_its_lost_node_is_replaced() -> Resul
 #[tokio::test]
 async fn cluster_of_release_0_2_serves_once_its_lost_node_is_replaced() -> Result<()> {
     check_upgrade_with_lost_node("0.2.0").await
+}
+
+#[tokio::test]
+async fn cluster_of_release_0_3_serves_once_its_lost_node_is_replaced() -> Result<()> {
+    check_upgrade_with_lost_node("0.3.0").await
+}
+
+#[tokio::test]
+async fn override_ends_an_upgrade_without_the_lost_node() -> Result<()> {
+    let (_directory, mut cluster, expected) = open_log_archive("0.3.0")?;
+    let nodes = &mut cluster.nodes[..2];
+    nodes.iter_mut().try_for_each(LocalNode::start)?;
+    for node in nodes.iter() {
+        wait_for_catalog_replica(node, |replica| replica.is_blocked_by_rejoin_rule).await?;
+    }
+    let client = cluster.connect()?;
+    wait_until(TIMEOUT, || async {
+        for collection in ["", COLLECTION] {
+            let request = ForceRejoinRequest {
+                collection: collection.into(),
+                shard_index: None,
+                accept_data_loss: true,
+            };
+            client.force_rejoin(request).await?;
+        }
+        for node in &cluster.nodes[..2] {
+            ensure!(node.is_ready().await, "{:?}", node.get_status().await?);
+        }
+        Ok(())
+    })
+    .await?;
+    Contents::read(&cluster).await?.assert_matches(&expected);
+    Ok(())
 }
 
 async fn check_upgrade_with_lost_node(release: &str) -> Result<()> {

@@ -19,6 +19,7 @@ mod sparse_fields;
 mod stopped_node_during_upgrade;
 mod upgrade;
 mod version_2;
+mod version_4;
 mod versioned_writes;
 mod writer;
 

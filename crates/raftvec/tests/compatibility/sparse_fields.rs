@@ -1,68 +1,69 @@
-//! The nodes, proxies and commands of the previous release never discard a sparse vector.
+//! The proxies and commands of the previous release never discard a sparse vector.
+
+use std::ops::Range;
 
 use anyhow::Result;
 use raftvec_api::*;
-use raftvec_harness::{ClusterOptions, LocalCluster, build_http_client, wait_until};
+use raftvec_harness::{ClusterOptions, LocalCluster, build_http_client};
 use serde_json::json;
 
 use crate::backups::run_directory_command;
 use crate::releases::{PREVIOUS_RELEASE, find_release_binary};
 use crate::upgrade::start_proxy;
 use crate::writer::{build_items, build_spec};
-use crate::{BINARY, COLLECTION, TIMEOUT, open_session};
+use crate::{BINARY, COLLECTION, open_session};
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
-async fn sparse_fields_need_upgraded_nodes_proxies_and_commands() -> Result<()> {
-    let previous = find_release_binary(PREVIOUS_RELEASE)?;
-    let mut cluster = LocalCluster::start(ClusterOptions::new(&previous, 3)).await?;
-    let spec = CollectionSpec {
+pub fn build_sparse_spec() -> CollectionSpec {
+    CollectionSpec {
         sparse_fields: vec![SparseFieldSpec {
             name: "text".into(),
             ..SparseFieldSpec::default()
         }],
         ..build_spec(COLLECTION)
-    };
-    for node_index in 0..3 {
-        let error = cluster
-            .connect()?
-            .create_collection(spec.clone())
-            .await
-            .unwrap_err();
-        assert!(
-            error.message.contains("requires cluster version 4"),
-            "{error}"
-        );
-        cluster.nodes[node_index].binary = BINARY.into();
-        cluster.nodes[node_index].restart()?;
-        cluster.wait_until_ready().await?;
     }
+}
+
+/// The only term of each item is its id.
+pub fn build_sparse_items(ids: Range<u64>) -> Vec<Item> {
+    let mut items = build_items(ids.clone(), 0, &["v1"]);
+    for (id, item) in ids.zip(&mut items) {
+        item.sparse_vectors = vec![SparseVector::new("text", vec![id as u32], vec![1.0])];
+    }
+    items
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn proxies_and_commands_of_the_previous_release_are_refused_and_change_nothing() -> Result<()>
+{
+    let previous = find_release_binary(PREVIOUS_RELEASE)?;
+    let cluster = LocalCluster::start(ClusterOptions::new(BINARY, 3)).await?;
     let client = cluster.connect()?;
-    wait_until(TIMEOUT, async || {
-        Ok(client.create_collection(spec.clone()).await?)
-    })
-    .await?;
-    let (session, mut items) = (
-        open_session(&cluster)?.with_tenant("acme"),
-        build_items(1..2, 0, &["v1"]),
-    );
-    items[0].sparse_vectors = vec![SparseVector::new("text", vec![7], vec![1.0])];
+    client.create_collection(build_sparse_spec()).await?;
+    let session = open_session(&cluster)?.with_tenant("acme");
+    let items = build_sparse_items(1..2);
     session.upsert(items.clone()).await?;
 
     let (_proxy, url) = start_proxy(&previous, &cluster).await?;
     let (http_client, url) = (
         build_http_client()?,
-        format!("{url}/collections/{COLLECTION}/points"),
+        format!("{url}/collections/{COLLECTION}"),
     );
     let point = json!({"id": 1, "vector": {"v1": items[0].vectors[0].to_floats()}});
     let mut messages = Vec::new();
     for request in [
         http_client
-            .put(&url)
+            .put(format!("{url}/points"))
             .json(&json!({"shard_key": "acme", "points": [point]})),
         http_client
-            .post(&url)
+            .post(format!("{url}/points"))
             .json(&json!({"shard_key": "acme", "ids": [1], "with_vector": true})),
+        http_client
+            .post(format!("{url}/points/delete"))
+            .json(&json!({"shard_key": "acme", "filter": {}})),
+        http_client
+            .post(format!("{url}/shards/delete"))
+            .json(&json!({"shard_key": "acme"})),
     ] {
         messages.push(request.send().await?.text().await?);
     }

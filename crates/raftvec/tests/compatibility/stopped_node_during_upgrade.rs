@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use raftvec_api::MAX_CLUSTER_VERSION;
+use raftvec_api::{CLUSTER_VERSION_3, MAX_CLUSTER_VERSION};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::full_stop_upgrade::wait_for_catalog_replica;
+use crate::log_archive::open_log_archive;
 use crate::releases::{PREVIOUS_CLUSTER_VERSION, PREVIOUS_RELEASE, find_release_binary};
 use crate::{BINARY, TIMEOUT};
 
@@ -55,26 +56,19 @@ async fn version_stays_while_an_upgraded_node_is_stopped() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
 async fn cluster_with_one_join_address_warns_and_keeps_its_version() -> Result<()> {
     const WARNING: &str = "lists no other node";
-    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
-    let mut cluster = LocalCluster::create(ClusterOptions::new(previous_binary, 3))?;
+    let (_directory, mut cluster, _) = open_log_archive("0.3.0")?;
     for node in &mut cluster.nodes {
         node.join_addresses.truncate(1);
     }
     cluster.start_nodes()?;
-    cluster.initialize().await?;
-    for node in &mut cluster.nodes {
-        node.binary = BINARY.into();
-        node.restart()?;
+    for node in &cluster.nodes {
         wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
     }
     // The catalog leader has every node's heartbeat by then.
     sleep(OBSERVATION_TIME).await;
-    let added_node = cluster.add_node()?;
-    added_node.binary = BINARY.into();
-    added_node.start()?;
+    cluster.add_node()?.start()?;
     wait_until(TIMEOUT, || async {
         let reason = cluster.nodes[3].get_status().await?.waiting_for;
         ensure!(reason.contains(WARNING), "{reason}");
@@ -91,7 +85,7 @@ async fn cluster_with_one_join_address_warns_and_keeps_its_version() -> Result<(
         );
         Ok(())
     };
-    check_topology((PREVIOUS_CLUSTER_VERSION, 3)).await?;
+    check_topology((CLUSTER_VERSION_3, 3)).await?;
     let join_address = cluster.nodes[1].peer_address;
     let first_node = &mut cluster.nodes[0];
     assert!(first_node.get_status().await?.warnings[0].contains(WARNING));
@@ -103,22 +97,19 @@ async fn cluster_with_one_join_address_warns_and_keeps_its_version() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
 async fn version_stays_while_the_only_join_address_may_be_an_alias() -> Result<()> {
-    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
-    let mut cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
+    let (_directory, mut cluster, _) = open_log_archive("0.3.0")?;
     let alias = TcpListener::bind((cluster.nodes[0].peer_address.ip(), 0)).await?;
     cluster.nodes[0].join_addresses = vec![alias.local_addr()?];
-    for node in cluster.nodes.iter_mut().rev() {
-        node.binary = BINARY.into();
-        node.restart()?;
+    cluster.start_nodes()?;
+    for node in &cluster.nodes {
         wait_for_catalog_replica(node, |replica| replica.phase == "serving").await?;
     }
     let (client, node) = (cluster.connect()?, &cluster.nodes[0]);
     let check_warning = async |expected_text| {
         sleep(OBSERVATION_TIME).await;
         let version = client.refresh_topology().await?.get_cluster_version();
-        assert_eq!(version, PREVIOUS_CLUSTER_VERSION);
+        assert_eq!(version, CLUSTER_VERSION_3);
         let warnings = node.get_status().await?.warnings;
         ensure!(
             warnings

@@ -4,6 +4,7 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 use std::{fs, future};
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +23,8 @@ use crate::writer::{GRAPH_TENANT, build_spec, check_indexed, load_tenants};
 use crate::{BINARY, COLLECTION, TIMEOUT, check_recall, open_session};
 
 const PROXY_PORT_OFFSET: u16 = 100;
+/// Without a proxy of the previous release, the version rises within this time.
+const HOLD_TIME: Duration = Duration::from_secs(5);
 const CLIENT_COUNT: u64 = 6;
 /// Each client sends this many writes after a node has returned.
 const WRITES_PER_STEP: usize = 30;
@@ -35,8 +38,8 @@ enum Disk {
 struct Upgrade {
     cluster: LocalCluster,
     clients: Vec<CheckedClient>,
-    /// A proxy of the previous release, which is never upgraded.
-    _proxy: Child,
+    /// It has the previous release until all nodes are upgraded.
+    proxy: Child,
     proxy_url: String,
     restart_count: u64,
 }
@@ -63,7 +66,7 @@ impl Upgrade {
         let mut upgrade = Self {
             cluster,
             clients,
-            _proxy: proxy,
+            proxy,
             proxy_url,
             restart_count: 0,
         };
@@ -306,6 +309,24 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     upgrade.cluster.wait_until_ready().await?;
     check_equal_digests(&upgrade.cluster, &[0, 1, 2]).await?;
     upgrade.replace_node(2, current, Disk::Kept).await?;
+    // The proxy keeps working, and holds the version.
+    let hold_end = Instant::now() + HOLD_TIME;
+    let urls = [upgrade.proxy_url.clone()];
+    run_clients(&mut upgrade.clients, &urls, |_| Instant::now() < hold_end).await?;
+    upgrade
+        .check_cluster_version(PREVIOUS_CLUSTER_VERSION)
+        .await?;
+    let warnings = upgrade
+        .cluster
+        .connect()?
+        .get_cluster_status()
+        .await?
+        .warnings;
+    let names_proxy = |warning: &String| warning.contains("a proxy, command or Rust client");
+    ensure!(warnings.iter().any(names_proxy), "{warnings:?}");
+    upgrade.proxy.kill().await?;
+    upgrade.proxy = start_proxy(current, &upgrade.cluster).await?.0;
+    upgrade.check_cluster().await?;
     wait_until(TIMEOUT, || {
         upgrade.check_cluster_version(MAX_CLUSTER_VERSION)
     })
@@ -334,18 +355,15 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     let arguments = ["backup", COLLECTION];
     let result = run_directory_command(previous, &upgrade.cluster, &arguments, backup.path()).await;
     let message = result.unwrap_err().to_string();
-    ensure!(message.contains("reads at most version 3"), "{message}");
-    for binary in [previous, current] {
-        upgrade
-            .cluster
-            .connect()?
-            .delete_collection(COLLECTION)
-            .await?;
-        run_directory_command(binary, &upgrade.cluster, &["restore"], backup.path()).await?;
-        Contents::read(&upgrade.cluster)
-            .await?
-            .assert_same_data(&backup_contents);
-    }
+    ensure!(message.contains("use that of release"), "{message}");
+    let cluster = &upgrade.cluster;
+    cluster.connect()?.delete_collection(COLLECTION).await?;
+    let result = run_directory_command(previous, cluster, &["restore"], backup.path()).await;
+    let message = result.unwrap_err().to_string();
+    ensure!(message.contains("use that of release"), "{message}");
+    run_directory_command(current, cluster, &["restore"], backup.path()).await?;
+    let contents = Contents::read(cluster).await?;
+    contents.assert_same_data(&backup_contents);
     Ok(())
 }
 

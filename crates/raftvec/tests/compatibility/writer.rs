@@ -1,4 +1,5 @@
-//! Writes the archives of a release: a data directory, its backup, and a cluster with a whole log.
+//! Writes the archives of a release: a data directory, its backup, a cluster with a whole log, and
+//! a cluster with its bucket.
 
 use std::ops::Range;
 use std::path::Path;
@@ -19,6 +20,7 @@ use crate::log_archive::write_log_archive;
 use crate::releases::find_release_binary;
 use crate::snapshots::compute_row_digests;
 use crate::version_2::{self, MOVED_TENANT, SPLIT_TENANT};
+use crate::version_4::write_cluster_archive;
 use crate::versioned_writes::send_versioned_writes;
 use crate::{COLLECTION, TIMEOUT, check_archive, open_session};
 
@@ -66,6 +68,13 @@ async fn write_data_directory() -> Result<()> {
 async fn write_logs() -> Result<()> {
     let release = std::env::var("RAFTVEC_RELEASE").context("RAFTVEC_RELEASE is not set")?;
     write_log_archive(&release, &find_release_binary(&release)?).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "adds an archive to the repository; run it once for each release"]
+async fn write_cluster() -> Result<()> {
+    let release = std::env::var("RAFTVEC_RELEASE").context("RAFTVEC_RELEASE is not set")?;
+    write_cluster_archive(&release, &find_release_binary(&release)?).await
 }
 
 async fn write_collection(cluster: &LocalCluster) -> Result<()> {

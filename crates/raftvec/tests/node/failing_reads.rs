@@ -62,11 +62,7 @@ async fn node_stops_an_expensive_query_at_its_timeout_and_refuses_its_hedge() ->
     let topology = client.get_topology().await?;
     let target = Target {
         collection: "a".into(),
-        route: Some(ShardRoute {
-            collection_uuid: topology.collections[0].uuid.clone(),
-            layout_epoch: Some(0),
-            ..ShardRoute::default()
-        }),
+        route: Some(ShardRoute::new(&topology.collections[0].uuid, 0)),
         ..Target::default()
     };
     let connector = GrpcConnector::new(GrpcConfig::default())?;

@@ -36,11 +36,7 @@ async fn burst_is_partly_refused_and_refused_writes_have_no_effect() -> Result<(
     let session = client
         .open_session("a")
         .with_timeout(std::time::Duration::from_secs(120));
-    let route = ShardRoute {
-        collection_uuid: collection.uuid,
-        layout_epoch: Some(0),
-        ..ShardRoute::default()
-    };
+    let route = ShardRoute::new(collection.uuid, 0);
     let target = Target {
         collection: "a".into(),
         tenant: String::new(),

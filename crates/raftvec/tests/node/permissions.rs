@@ -150,11 +150,7 @@ async fn client_is_limited_to_the_role_and_tenants_of_its_key() -> Result<()> {
 async fn unary_calls_are_checked_with_and_without_a_route() -> Result<()> {
     let fixture = Fixture::start().await?;
     let topology = fixture.connect("admin")?.refresh_topology().await?;
-    let route = ShardRoute {
-        collection_uuid: topology.collections[0].uuid.clone(),
-        layout_epoch: Some(0),
-        ..ShardRoute::default()
-    };
+    let route = ShardRoute::new(&topology.collections[0].uuid, 0);
     let address = &fixture.cluster.list_grpc_addresses()[0];
     let mut client = DataClient::new(build_channel(address, None, None)?);
     for route in [None, Some(route)] {

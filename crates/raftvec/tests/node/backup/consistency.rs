@@ -39,11 +39,7 @@ impl Fixture {
 /// Applies `change` on shard 0 alone, as a router does before it sends it to the others.
 pub async fn begin_change(client: &Client, change: Kind) -> Result<()> {
     let topology = client.get_topology().await?;
-    let route = ShardRoute {
-        collection_uuid: topology.collections[0].uuid.clone(),
-        layout_epoch: Some(0),
-        ..ShardRoute::default()
-    };
+    let route = ShardRoute::new(&topology.collections[0].uuid, 0);
     let request = WriteRequest {
         target: Some(Target {
             collection: "passages".into(),
