@@ -274,6 +274,19 @@ def test_backfill_of_a_deactivated_alias_is_refused_before_any_row_is_stored(cre
     assert target.export_rows() == rows
 
 
+def test_backfill_without_a_generation_replaces_no_vector(create_collection):
+    target = create_collection(generation="")
+    target.import_rows([{"id": 1, "tenant": "acme", "vector": [1, 0, 0]}])
+    target.run_command("generation rename", "v1")
+    target.run_command("generation add", "v2 --dimension 3 --metric dot")
+    rows, versioned_rows = target.export_rows(), target.export_rows("--missing v2")
+    write_rows("backfill.jsonl", [row | {"vector": [0, 1, 0]} for row in versioned_rows])
+    assert "would replace" in target.get_error("import", "backfill.jsonl --backfill")
+    assert target.export_rows() == rows
+    target.run_command("import", "backfill.jsonl --backfill --replace")
+    assert [row["vector"] for row in target.export_rows()] == [{"v1": [0, 1, 0]}]
+
+
 def test_only_complete_generation_is_dropped_only_after_confirmation(create_collection):
     target = create_collection()
     row = {"id": 1, "tenant": "acme", "vector": {"v1": [1, 2, 3]}}

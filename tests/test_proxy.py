@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import socket
 import ssl
 import subprocess
 import threading
@@ -266,6 +267,41 @@ def test_proxy_uses_tls_on_both_sides(binary: Path, tmp_path: Path, collection: 
                 check_compatibility=False,
             )
             assert grpc_client.count(collection).count == 1
+
+
+def test_command_sends_its_key_to_a_tls_cluster_only_over_tls(binary, tmp_path, collection):
+    with contextlib.ExitStack() as stack:
+        ips = [stack.enter_context(reserve_loopback_ip()).getsockname()[0] for _ in range(2)]
+        subprocess.run([binary, "certs", "--output-dir", tmp_path, ips[0]], check=True)
+        key_option, tls_option = f"--api-key-file={tmp_path / 'api-key'}", f"--tls-dir={tmp_path}"
+        command = [binary, "serve", f"--join={ips[0]}:{PEER_PORT}", key_option]
+        command += [f"--runtime-dir={tmp_path / 'runtime'}", f"--tls-dir={tmp_path / ips[0]}"]
+        node = Node("n1", ips[0], tmp_path, command)
+        stack.callback(node.kill)
+        command = [binary, "proxy", f"--seeds={node.grpc_address}", tls_option]
+        proxy = Server("proxy", ips[1], tmp_path, command)
+        stack.callback(proxy.kill)
+        key = (tmp_path / "api-key").read_text().strip()
+        with proxy.connect(key) as http:
+            wait_until(lambda: http.post("/raftvec/cluster/init").is_success)
+            path = f"/collections/{collection}"
+            wait_until(lambda: http.put(path, json={"vectors": VECTORS}).is_success)
+
+        command = [binary, "generation", "status", collection, key_option]
+        proxy_command = [*command, f"--url={proxy.url}"]
+        result = subprocess.run(proxy_command, capture_output=True, text=True, check=False)
+        assert "pass --tls-dir" in result.stderr
+        subprocess.run([*proxy_command, tls_option], check=True)
+
+        # Like a port with TLS, this one closes the connection without an HTTP response.
+        listener = stack.enter_context(socket.create_server((ips[1], 0)))
+        url = f"--url=http://{ips[1]}:{listener.getsockname()[1]}"
+        with subprocess.Popen([*command, url]) as process, listener.accept()[0] as connection:
+            request = connection.recv(65_536)
+            connection.close()
+            assert process.wait() != 0
+        assert request.endswith(b"\r\n\r\n")
+        assert key.encode() not in request
 
 
 def test_proxy_without_keys_refuses_a_foreign_web_page(

@@ -270,3 +270,18 @@ def test_bodies_may_be_compressed(server: Server, client: QdrantClient, collecti
 
 def test_version_needs_no_key(server: Server) -> None:
     assert httpx.get(server.url).json()["title"] == "raftvec"
+
+
+def test_datetime_range_without_bounds_matches_only_datetimes(servers):
+    client = connect(servers["node"])
+    client.create_collection("dates", models.VectorParams(size=1, distance=models.Distance.DOT))
+    values = ["0000-01-01T00:00:00+01:00", "2024-06-15", 7, "text"]
+    points = [
+        models.PointStruct(id=index, vector=[1], payload={"created": value})
+        for index, value in enumerate(values)
+    ]
+    client.upsert("dates", points)
+    condition = models.FieldCondition(key="created", range=models.DatetimeRange())
+    client.delete("dates", models.Filter(must_not=[condition]))
+    assert [point.id for point in client.scroll("dates")[0]] == [0, 1]
+    client.delete_collection("dates")

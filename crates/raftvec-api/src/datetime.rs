@@ -55,6 +55,29 @@ pub(crate) fn truncate_fraction(text: &str) -> Cow<'_, str> {
     }
 }
 
+/// Converts the further forms that Qdrant accepts to those of [`parse_datetime`]: it gives a month,
+/// day, hour, minute or second of one digit a leading zero, and [truncates](truncate_fraction).
+pub(crate) fn normalize_datetime(text: &str) -> Cow<'_, str> {
+    const SEPARATORS: [&[char]; 5] = [&['-'], &['-'], &['T', 't', ' '], &[':'], &[':']];
+    let (mut text, mut offset) = (Cow::Borrowed(text), "2000".len());
+    for separators in SEPARATORS {
+        let Some(rest) = text
+            .get(offset..)
+            .and_then(|rest| rest.strip_prefix(separators))
+        else {
+            break;
+        };
+        if text.len() <= MAX_LENGTH && rest.len() - rest.trim_start_matches(is_digit).len() == 1 {
+            text.to_mut().insert(offset + 1, '0');
+        }
+        offset += "-01".len();
+    }
+    match text {
+        Cow::Borrowed(text) => truncate_fraction(text),
+        Cow::Owned(text) => truncate_fraction(&text).into_owned().into(),
+    }
+}
+
 fn is_digit(character: char) -> bool {
     character.is_ascii_digit()
 }
@@ -83,6 +106,28 @@ mod tests {
             ("2024-06-15T00:00:00 é", None),
         ] {
             assert_eq!(parse_datetime(text), expected, "{text}");
+            assert_eq!(
+                parse_datetime(&normalize_datetime(text)),
+                expected,
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn numbers_may_lack_a_leading_zero() {
+        for (text, expected) in [
+            ("2024-6-5", "2024-06-05"),
+            ("2024-06-15 9:05:00", "2024-06-15 09:05:00"),
+            ("2024-6-15T9:5:7.5+02:00", "2024-06-15T09:05:07.5+02:00"),
+            ("2024-06-15T9:05+02:00", "2024-06-15T09:05+02:00"),
+            (
+                "2024-6-15T00:00:00.1234567891Z",
+                "2024-06-15T00:00:00.123456789Z",
+            ),
+            ("202é-6-5", "202é-6-5"),
+        ] {
+            assert_eq!(normalize_datetime(text), expected);
         }
     }
 }

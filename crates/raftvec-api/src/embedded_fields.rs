@@ -1,12 +1,12 @@
 //! The payload fields from which a backfill's vector was computed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::value::RawValue;
 
 use crate::json_digest::have_equal_values;
 use crate::validation::check_payload;
-use crate::{BackfillVector, Error, Result};
+use crate::{BackfillVector, CLUSTER_VERSION_5, Error, Result};
 
 type Fields<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -20,7 +20,8 @@ fn resembles_path(name: &str) -> bool {
 
 impl BackfillVector {
     /// Sets `embedded_fields` to the top-level fields `names` of `payload`, which is the one that was
-    /// embedded. Edits of other fields then do not make the backfill skip the item. Fails for a name
+    /// embedded. Edits of other fields then do not make the backfill skip the item, if it has all
+    /// of `names` except the `optional_fields`. Fails for a name
     /// that `payload` lacks and that contains `.` or `[`, since names are not paths.
     pub fn with_embedded_fields(mut self, payload: &[u8], names: &[&str]) -> Result<Self> {
         let fields = parse_fields(payload).map_err(|error| {
@@ -40,19 +41,27 @@ impl BackfillVector {
         Ok(self)
     }
 
-    /// Returns whether each of the `embedded_fields` has its value in `payload`.
+    /// Returns whether each of the `embedded_fields` has its value in `payload`, in a log of
+    /// `format_version`.
     ///
-    /// A path or a mistyped name is null in every payload. So the result is false if all values
-    /// are null, or if one is whose name resembles a path.
+    /// A path or a mistyped name is absent from every payload. So the result is false if a field is
+    /// absent without being optional, if all values are null, or if one is whose name resembles a path.
     ///
     /// Replicas evaluate this, so its result for given arguments must never change.
-    pub fn matches_embedded_fields(&self, payload: &[u8]) -> bool {
+    pub fn matches_embedded_fields(&self, payload: &[u8], format_version: u32) -> bool {
         let (Ok(embedded), Ok(stored)) =
             (parse_fields(&self.embedded_fields), parse_fields(payload))
         else {
             return false;
         };
+        let optional_names = BTreeSet::from_iter(&self.optional_fields);
         let is_unchanged = |(name, embedded): (&String, &&RawValue)| {
+            if format_version >= CLUSTER_VERSION_5
+                && !stored.contains_key(name)
+                && !optional_names.contains(name)
+            {
+                return false;
+            }
             let texts = [
                 embedded.get(),
                 stored.get(name).map_or("null", |raw| raw.get()),
@@ -64,13 +73,20 @@ impl BackfillVector {
     }
 
     pub(crate) fn check_embedded_fields(&self) -> Result<()> {
-        if self.embedded_fields.is_empty() {
+        if self.embedded_fields.is_empty() && self.optional_fields.is_empty() {
             return Ok(());
         }
         check_payload(&self.embedded_fields)
             .map_err(|error| error.add_context("embedded_fields"))?;
         match parse_fields(&self.embedded_fields) {
-            Ok(fields) if !fields.is_empty() => Ok(()),
+            Ok(fields) if !fields.is_empty() => {
+                let mut names = self.optional_fields.iter();
+                (names.find(|name| !fields.contains_key(*name))).map_or(Ok(()), |name| {
+                    Err(Error::invalid_argument(format!(
+                        "optional_fields has {name:.100?}, which embedded_fields lacks"
+                    )))
+                })
+            }
             _ => Err(Error::invalid_argument(
                 "embedded_fields is {}; name each field that was embedded, with its value",
             )),
@@ -81,6 +97,7 @@ impl BackfillVector {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CLUSTER_VERSION_4;
 
     fn create_entry(embedded_fields: &'static str) -> BackfillVector {
         BackfillVector {
@@ -110,10 +127,24 @@ mod tests {
             ("[", false),
             ("", false),
         ] {
-            let is_match =
-                create_entry(embedded_fields).matches_embedded_fields(payload.as_bytes());
+            let mut entry = create_entry(embedded_fields);
+            let is_match = entry.matches_embedded_fields(payload.as_bytes(), CLUSTER_VERSION_4);
+            assert_eq!(is_match, expected, "{embedded_fields}");
+            entry.optional_fields = vec!["absent".into(), "b.x".into()];
+            let is_match = entry.matches_embedded_fields(payload.as_bytes(), CLUSTER_VERSION_5);
             assert_eq!(is_match, expected, "{embedded_fields}");
         }
+    }
+
+    #[test]
+    fn absent_field_matches_only_if_it_is_optional() {
+        let mut entry = create_entry(r#"{"title": "a", "Text": null}"#);
+        let payload = br#"{"title": "a", "text": "edited"}"#;
+        assert!(!entry.matches_embedded_fields(payload, CLUSTER_VERSION_5));
+        entry.optional_fields = vec!["Text".into()];
+        assert!(entry.matches_embedded_fields(payload, CLUSTER_VERSION_5));
+        entry.optional_fields = vec!["text".into()];
+        assert!(entry.check_embedded_fields().is_err());
     }
 
     #[test]
@@ -128,7 +159,11 @@ mod tests {
     fn selection_refuses_a_path_but_accepts_a_key_with_a_dot() {
         let payload = br#"{"a.b":1,"c":{"d":2}}"#;
         let select = |name| create_entry("").with_embedded_fields(payload, &[name]);
-        assert!(select("a.b").unwrap().matches_embedded_fields(payload));
+        assert!(
+            select("a.b")
+                .unwrap()
+                .matches_embedded_fields(payload, CLUSTER_VERSION_5)
+        );
         for path in ["c.d", "c[]"] {
             assert!(select(path).unwrap_err().message.contains(path));
         }

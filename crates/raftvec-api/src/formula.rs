@@ -1,7 +1,7 @@
 //! Evaluates a validated [`Formula`]. A shard reads the item's values, and the sender of the query
 //! adds the scores, which depend on the other shards.
 
-use crate::datetime::{parse_datetime, truncate_fraction};
+use crate::datetime::{normalize_datetime, parse_datetime};
 use crate::expression::Kind as ExpressionKind;
 use crate::formula_variable::Kind as VariableKind;
 use crate::{
@@ -16,7 +16,7 @@ const INVALID_VALUE: f64 = f64::INFINITY;
 
 /// Returns the seconds since the Unix epoch of a datetime in a format that filters accept.
 pub fn parse_datetime_seconds(text: &str) -> Option<f64> {
-    parse_datetime(&truncate_fraction(text)).map(|time_us| time_us as f64 / 1e6)
+    parse_datetime(&normalize_datetime(text)).map(|time_us| time_us as f64 / 1e6)
 }
 
 /// Returns the element of [`Hit::variables`] for the number or datetime at `path` of `payload`.

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use crate::datetime::{parse_datetime, truncate_fraction};
+use crate::datetime::{normalize_datetime, parse_datetime};
 use crate::number::Kind;
 use crate::validation::require_field;
 use crate::{Error, ExactNumber, Number, Order, PayloadPath, PayloadValue, Result};
@@ -17,7 +17,7 @@ pub struct CompiledOrder {
 impl Number {
     /// Returns the microseconds since the Unix epoch of the datetime `text`.
     pub fn from_datetime(text: &str) -> Option<Self> {
-        parse_datetime(&truncate_fraction(text)).map(Self::from)
+        parse_datetime(&normalize_datetime(text)).map(Self::from)
     }
 }
 

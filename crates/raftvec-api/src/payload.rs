@@ -2,7 +2,7 @@
 
 use uuid::Uuid;
 
-use crate::datetime::{parse_datetime, truncate_fraction};
+use crate::datetime::{normalize_datetime, parse_datetime, truncate_fraction};
 use crate::exact_number::ExactNumber;
 use crate::json_scanner::JsonScanner;
 use crate::limits::MAX_KEY_BYTES;
@@ -52,6 +52,8 @@ pub enum Conversion {
     Datetime,
     /// Like `Datetime`, but a string may have more than nine fractional digits.
     LongDatetime,
+    /// Like `LongDatetime`, but a month, day, hour, minute or second may lack its leading zero.
+    UnpaddedDatetime,
     /// Each null becomes `true`. Other values are omitted.
     Null,
     /// Each value other than null and `[]` becomes `true`. An array counts as one value.
@@ -63,10 +65,10 @@ pub enum Conversion {
 impl Conversion {
     /// Returns the conversion of datetime ranges in a log of `format_version`.
     pub fn for_datetimes(format_version: u32) -> Self {
-        if format_version >= crate::CLUSTER_VERSION_3 {
-            Self::LongDatetime
-        } else {
-            Self::Datetime
+        match format_version {
+            crate::CLUSTER_VERSION_5.. => Self::UnpaddedDatetime,
+            crate::CLUSTER_VERSION_3.. => Self::LongDatetime,
+            _ => Self::Datetime,
         }
     }
 
@@ -75,6 +77,7 @@ impl Conversion {
         match self {
             Self::Datetime => "[datetime]",
             Self::LongDatetime => "[long_datetime]",
+            Self::UnpaddedDatetime => "[unpadded_datetime]",
             Self::Null => "[null]",
             Self::Presence => "[presence]",
             Self::Uuid => "[uuid]",
@@ -144,6 +147,7 @@ impl PayloadPath {
         let conversion = [
             Conversion::Datetime,
             Conversion::LongDatetime,
+            Conversion::UnpaddedDatetime,
             Conversion::Null,
             Conversion::Presence,
             Conversion::Uuid,
@@ -168,11 +172,14 @@ impl PayloadPath {
                 visit(PayloadValue::Boolean(true))
             }
             (
-                Some(Conversion::Datetime | Conversion::LongDatetime),
+                Some(
+                    Conversion::Datetime | Conversion::LongDatetime | Conversion::UnpaddedDatetime,
+                ),
                 Some(PayloadValue::Text(text)),
             ) => {
                 let text = match self.conversion {
                     Some(Conversion::LongDatetime) => truncate_fraction(text),
+                    Some(Conversion::UnpaddedDatetime) => normalize_datetime(text),
                     _ => text.into(),
                 };
                 if let Some(time_us) = parse_datetime(&text) {

@@ -31,7 +31,7 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(200);
 pub(crate) enum WriteMode {
     Upsert,
     Conditional(UpsertMode),
-    Backfill,
+    Backfill { replaces_vectors: bool },
 }
 
 /// Writes `rows` in any order. For each request, returns how many items or backfill vectors it
@@ -95,8 +95,9 @@ impl Batch {
                     ticket: None,
                 }),
             ),
-            WriteMode::Backfill => {
-                let vectors: Vec<_> = items.into_iter().flat_map(list_backfill_vectors).collect();
+            WriteMode::Backfill { replaces_vectors } => {
+                let list_vectors = |item| list_backfill_vectors(item, replaces_vectors);
+                let vectors: Vec<_> = items.into_iter().flat_map(list_vectors).collect();
                 (vectors.len(), Operation::Backfill(Backfill { vectors }))
             }
         };
@@ -121,11 +122,15 @@ impl Batch {
     }
 }
 
-fn list_backfill_vectors(item: Item) -> impl Iterator<Item = BackfillVector> {
+fn list_backfill_vectors(
+    item: Item,
+    replaces_vectors: bool,
+) -> impl Iterator<Item = BackfillVector> {
     item.vectors.into_iter().map(move |vector| BackfillVector {
         id: item.id.clone(),
         version: item.version,
         vector: Some(vector),
+        replaces_vectors,
         ..Default::default()
     })
 }

@@ -41,6 +41,9 @@ pub struct ImportOptions {
     /// Replace no item, but attach each vector if its item still has the row's "version"
     #[arg(long)]
     pub backfill: bool,
+    /// With --backfill: also replace an item's different vectors, if its row has all of its generations
+    #[arg(long, requires = "backfill")]
+    pub replace: bool,
     /// Replace no item, but skip the rows whose ids exist. If an id repeats, its first row wins
     #[arg(long, conflicts_with = "backfill")]
     pub insert_only: bool,
@@ -49,7 +52,9 @@ pub struct ImportOptions {
 impl ImportOptions {
     fn get_write_mode(&self) -> WriteMode {
         if self.backfill {
-            WriteMode::Backfill
+            WriteMode::Backfill {
+                replaces_vectors: self.replace,
+            }
         } else if self.insert_only {
             WriteMode::Conditional(UpsertMode::InsertOnly)
         } else {

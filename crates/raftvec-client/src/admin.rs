@@ -41,6 +41,11 @@ impl Client {
         }
     }
 
+    /// Returns whether the connections to the nodes have TLS.
+    pub fn uses_tls(&self) -> bool {
+        self.topology.connector.uses_tls()
+    }
+
     /// Forms a cluster from the started nodes. Repeating it is harmless.
     pub async fn init_cluster(&self) -> Result<InitClusterResponse> {
         let call =

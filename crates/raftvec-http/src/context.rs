@@ -17,6 +17,7 @@ use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, Session, run_by_size};
 use raftvec_mutation::Mutation;
 use raftvec_qdrant::Route;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{HttpError, HttpResult};
@@ -30,7 +31,16 @@ use crate::session_header::merge_request_tokens;
 
 const TENANT_HEADER: &str = "x-raftvec-tenant";
 const ROUTING_HEADER: &str = "x-raftvec-routing";
+const REMOVAL_HEADER: &str = "x-raftvec-remove-omitted-vectors";
 const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+const PARAMETER_NAMES: [&str; 5] = [
+    "timeout",
+    "max_staleness_ms",
+    "wait",
+    "ordering",
+    "consistency",
+];
 
 /// Just under the 5 s after which Qdrant's Python client stops waiting. For a write, it starts again
 /// while a leader with a majority works on it.
@@ -64,6 +74,8 @@ pub(crate) struct Context {
     pub path: PathParameters,
     pub body: JsonBody,
     pub models: ModelNames,
+    /// Whether a vector update may remove the vectors that it omits.
+    pub removes_omitted_vectors: bool,
     state: Arc<RouterState>,
     caller: Caller,
     session: Session,
@@ -86,6 +98,7 @@ impl FromRequest<Arc<RouterState>> for Context {
             .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
         let Query(parameters) = Query::<QueryParameters>::try_from_uri(&parts.uri)
             .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+        check_parameter_names(&parts)?;
         let request = ApiRequest {
             path,
             parameters,
@@ -175,6 +188,7 @@ impl Context {
             }
             .with_timeout(timeout),
             models: ModelNames::parse(get_header(&parts.headers, MODEL_HEADER)?)?,
+            removes_omitted_vectors: get_boolean_header(&parts.headers, REMOVAL_HEADER)?,
             header_tenant: get_header(&parts.headers, TENANT_HEADER)?.map(str::to_owned),
             keyed_request: get_header(&parts.headers, IDEMPOTENCY_KEY_HEADER)?.map(|key| {
                 Box::new(KeyedRequest {
@@ -198,13 +212,14 @@ impl Context {
         Ok(&self.state.client)
     }
 
-    /// Returns the client for the request's one change of a collection or the cluster.
+    /// Returns the client for the request's one change of a collection or the cluster. A route that
+    /// takes a body must have parsed it.
     pub fn get_admin_client(&self) -> Result<Client> {
+        let client = self.get_client(Action::Administer)?;
+        self.body.check_no_ignored_field()?;
         let request_id = (self.keyed_request.as_ref())
             .map(|request| request.derive_request_id(&self.path.collection));
-        Ok(self
-            .get_client(Action::Administer)?
-            .with_request_id(request_id))
+        Ok(client.with_request_id(request_id))
     }
 
     pub fn has_idempotency_key(&self) -> bool {
@@ -346,6 +361,7 @@ impl Context {
     ) -> Result<WriteResponse> {
         self.caller
             .check_action(Action::Write(&tenant, &operation))?;
+        self.body.check_no_ignored_field()?;
         self.target.add_tenant(&tenant);
         let mut write_id = (self.keyed_request.as_ref()).map(|request| {
             request.derive_write_id(self.header_tenant.as_deref(), &tenant, write_index)
@@ -382,6 +398,32 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>>
         _ => Err(Error::invalid_argument(format!(
             "header {name} is {value:?}; it must be sent once, as non-empty UTF-8"
         ))),
+    }
+}
+
+fn get_boolean_header(headers: &HeaderMap, name: &str) -> Result<bool> {
+    get_header(headers, name)?.map_or(Ok(false), |value| {
+        value.parse().map_err(|_| {
+            Error::invalid_argument(format!(
+                "header {name} is {value:?}; expected true or false"
+            ))
+        })
+    })
+}
+
+/// Refuses a URL parameter that the caller may expect to narrow the request.
+fn check_parameter_names(parts: &Parts) -> Result<()> {
+    let Query(parameters) = Query::<Vec<(String, IgnoredAny)>>::try_from_uri(&parts.uri)
+        .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+    let is_refused = |name: &str| match parts.method {
+        Method::GET => name == "shard_key",
+        _ => !PARAMETER_NAMES.contains(&name),
+    };
+    match parameters.iter().find(|(name, _)| is_refused(name)) {
+        Some((name, _)) => Err(Error::invalid_argument(format!(
+            "URL parameter {name:.100?} is not supported; expected one of {PARAMETER_NAMES:?}"
+        ))),
+        None => Ok(()),
     }
 }
 

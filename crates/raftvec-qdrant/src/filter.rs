@@ -18,6 +18,8 @@ pub fn convert_filter(filter: Option<Filter>) -> Result<Value> {
     convert_optional(filter, convert_clauses).map_err(|error| error.add_context("filter"))
 }
 
+const EARLIEST_DATETIME: &str = "0000-01-01T00:00:00+23:59";
+
 fn convert_clauses(filter: Filter) -> Result<Value> {
     let Filter {
         should,
@@ -84,7 +86,12 @@ fn convert_field_condition(condition: FieldCondition) -> Result<Value> {
             convert_float("a bound of range", Some(bound))
         })?,
         (None, Some(DatetimeRange { lt, gt, gte, lte })) => {
-            convert_bounds([lt, gt, gte, lte], convert_timestamp)?
+            let mut bounds = convert_bounds([lt, gt, gte, lte], convert_timestamp)?;
+            // Only a bound tells the route that the range is one of datetimes.
+            if [lt, gt, gte, lte].iter().all(Option::is_none) {
+                bounds["gte"] = EARLIEST_DATETIME.into();
+            }
+            bounds
         }
         (Some(_), Some(_)) => {
             return Err(Error::invalid_argument(

@@ -1,5 +1,6 @@
 //! Connects the commands to a cluster, given the HTTP address of one node.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use raftvec_api::{API_KEY_HEADER, Collection, Node};
 use raftvec_backup::ClusterConnection;
 use raftvec_client::{Client, GrpcConfig};
 use raftvec_server::{CA_CERTIFICATE_FILE, read_api_key, read_credential_file};
-use reqwest::{Certificate, Method, Url};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde_json::Value;
 use tonic::transport::{self, ClientTlsConfig};
 
@@ -24,7 +25,7 @@ pub struct AdminClient {
     #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_URL", value_parser = parse_url,
         default_value = "http://127.0.0.1:6333")]
     url: Url,
-    /// Directory with the cluster's ca.pem, for an https URL
+    /// Directory with the cluster's ca.pem, if the nodes have TLS
     #[arg(long, help_heading = HELP_HEADING, env = "RAFTVEC_TLS_DIR", value_name = "DIR")]
     tls_dir: Option<PathBuf>,
     /// File with the API key
@@ -40,30 +41,21 @@ impl AdminClient {
         segments: &[&str],
         body: Option<Value>,
     ) -> anyhow::Result<Value> {
-        let mut url = self.url.clone();
-        url.path_segments_mut()
-            .expect("an HTTP URL has a path")
-            .pop_if_empty()
-            .push("raftvec")
-            .extend(segments);
-        let mut request = self.build_http_client()?.request(method, url);
+        let client = self.build_http_client()?;
+        let url = self.build_url(&[&["raftvec"], segments].concat());
+        let mut request = client.request(method, url);
         if let Some(path) = &self.api_key_file {
             request = request.header(API_KEY_HEADER, read_api_key(path)?);
+            // A port with TLS gives no HTTP response, so it never gets the key in plaintext.
+            if self.url.scheme() == "http" {
+                self.fetch_response(client.get(self.build_url(&["livez"])))
+                    .await?;
+            }
         }
         if let Some(body) = body {
             request = request.json(&body);
         }
-        let response = request
-            .send()
-            .await
-            .map_err(reqwest::Error::without_url)
-            .with_context(|| {
-                format!(
-                    "cannot reach --url {}, which must be the HTTP port of a running node, and use \
-                 https:// exactly if the node has --tls-dir",
-                    self.url
-                )
-            })?;
+        let response = self.fetch_response(request).await?;
         let status = response.status();
         let mut body: Value = response
             .json()
@@ -87,6 +79,12 @@ impl AdminClient {
         let certificate = self
             .read_ca_certificate()?
             .map(transport::Certificate::from_pem);
+        // A proxy without TLS may stand before nodes that have it.
+        ensure!(
+            certificate.is_some() || result["uses_tls"] != true,
+            "the nodes behind --url {} have TLS, and this command connects to them; pass --tls-dir",
+            self.url
+        );
         let config = GrpcConfig {
             tls: certificate.map(|certificate| ClientTlsConfig::new().ca_certificate(certificate)),
             api_key: self.api_key_file.as_deref().map(read_api_key).transpose()?,
@@ -94,6 +92,32 @@ impl AdminClient {
         };
         let addresses = nodes.into_iter().map(|node| node.grpc_address);
         ClusterConnection::new(addresses.collect(), config)
+    }
+
+    fn build_url(&self, segments: &[&str]) -> Url {
+        let mut url = self.url.clone();
+        url.path_segments_mut()
+            .expect("an HTTP URL has a path")
+            .pop_if_empty()
+            .extend(segments);
+        url
+    }
+
+    async fn fetch_response(&self, request: RequestBuilder) -> anyhow::Result<Response> {
+        let result = request.send().await.map_err(reqwest::Error::without_url);
+        result.with_context(|| {
+            format!(
+                "cannot reach --url {}, which must be the HTTP port of a running node, and \
+                 must start with https:// exactly if the node has --tls-dir",
+                self.url
+            )
+        })
+    }
+
+    fn has_loopback_url(&self) -> bool {
+        let host = self.url.host_str().unwrap_or_default();
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
     }
 
     fn build_http_client(&self) -> anyhow::Result<reqwest::Client> {
@@ -112,8 +136,8 @@ impl AdminClient {
         };
         // The API key would otherwise be sent unencrypted.
         ensure!(
-            is_https,
-            "--tls-dir is set, so --url {} must start with https://",
+            is_https || self.has_loopback_url(),
+            "--tls-dir is set, so --url {} must start with https://, or be that of a local proxy",
             self.url
         );
         read_credential_file(&directory.join(CA_CERTIFICATE_FILE)).map(Some)

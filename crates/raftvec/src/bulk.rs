@@ -47,7 +47,7 @@ pub async fn run_import(command: ImportCommand) -> Result<()> {
     let report = import_rows(&client, &spec, &command.options, &create_byte_progress()).await?;
     print_line(if command.options.backfill {
         format!(
-            "Attached {} vectors. Skipped {} whose items have changed or been deleted.",
+            "Attached {} vectors. Skipped {} whose items have changed, been deleted, or have another vector of that generation.",
             report.stored_count, report.skipped_count
         )
     } else if command.options.insert_only {

@@ -64,7 +64,8 @@ fn assert_comparison_matches_value(texts: [&str; 2]) {
         embedded_fields: embedded_fields.into(),
         ..BackfillVector::default()
     };
-    let is_match = entry.matches_embedded_fields(payload.as_bytes());
+    let is_match =
+        entry.matches_embedded_fields(payload.as_bytes(), raftvec_api::MAX_CLUSTER_VERSION);
     assert_eq!(is_match, are_raw_values && are_equal, "{texts:?}");
 }
 

@@ -79,6 +79,8 @@ fn comparison_of_embedded_fields_takes_no_memory_for_each_value() {
         embedded_fields: embedded_fields.into(),
         ..Default::default()
     };
-    let compare_fields = || assert!(entry.matches_embedded_fields(payload.as_bytes()));
+    let compare_fields = || {
+        assert!(entry.matches_embedded_fields(payload.as_bytes(), raftvec_api::MAX_CLUSTER_VERSION))
+    };
     assert_peak_below(16 << 10, compare_fields);
 }

@@ -54,7 +54,7 @@ pub trait NodeConnector: Send + Sync + 'static {
         }
     }
 
-    /// Returns whether `node` leads `shard` and can commit entries. A node of 0.3.0 never confirms it.
+    /// Returns whether `node` leads `shard` and can commit entries.
     async fn confirm_leadership(&self, node: &Node, shard: ShardRoute) -> Result<bool> {
         let request = PingRequest {
             shard: Some(shard),
@@ -62,6 +62,11 @@ pub trait NodeConnector: Send + Sync + 'static {
         };
         let response = self.get_admin_client(node)?.ping(request).await;
         Ok(convert_response(node, response)?.leads_shard)
+    }
+
+    /// Returns whether the connections to the nodes have TLS.
+    fn uses_tls(&self) -> bool {
+        false
     }
 
     /// Returns whether the client runs inside `node`. A seed has only its addresses set.

@@ -304,6 +304,10 @@ impl NodeConnector for GrpcConnector {
         )
     }
 
+    fn uses_tls(&self) -> bool {
+        self.config.tls.is_some()
+    }
+
     fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
         Ok(AdminClient::new(self.get_connection(node)?.channel.clone())
             .max_decoding_message_size(MAX_MESSAGE_BYTES))

@@ -10,10 +10,12 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use memchr::{memchr, memchr2, memchr3};
-use raftvec_api::Result;
+use raftvec_api::{Error, Result};
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use serde_json::{Map, Value};
 
+use super::bounded::Bounded;
 use super::parse_json;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -56,9 +58,30 @@ impl JsonBody {
 
     /// Parses the body. A raw value in the result is incomplete until it is [expanded](Self::expand).
     pub fn parse<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
+        // Serde would assign the elements to the fields of `T`, in order.
+        if self.text.trim_ascii_start().starts_with(b"[") {
+            return Err(Error::invalid_argument(
+                "the body is a list; expected an object",
+            ));
+        }
         // Only an error from the original text has the right line and column.
         parse_json(&self.get_outline().text)
             .map_err(|error| parse_json::<T>(&self.text).err().unwrap_or(error))
+    }
+
+    /// Refuses a body that has a field and has not been parsed, as on a route that takes none.
+    pub fn check_no_ignored_field(&self) -> Result<()> {
+        if self.outline.get().is_some() {
+            return Ok(());
+        }
+        let fields = parse_json::<Option<Bounded<Map<String, Value>>>>(&self.text)?;
+        let mut fields = fields.iter().flat_map(|fields| &fields.0);
+        match fields.find(|(_, value)| !value.is_null()) {
+            Some((name, _)) => Err(Error::invalid_argument(format!(
+                "{name:.100?} is not supported, because this route takes no body"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Returns the original text of a `value` that borrows from [`Self::parse`]. The parser has not

@@ -116,12 +116,30 @@ fn parse_min_should(value: &Value) -> ParseResult<Filter> {
     .into())
 }
 
+fn has_empty_should(value: &Value) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(has_empty_should),
+        Value::Object(fields) => {
+            value["should"].as_array().is_some_and(Vec::is_empty)
+                || fields.values().any(has_empty_should)
+        }
+        _ => false,
+    }
+}
+
 fn parse_nested(value: &Value) -> ParseResult<Filter> {
     let [("filter", filter), ("key", key)] = list_fields(value)?[..] else {
         return Err(describe_mismatch(value, "key and filter"));
     };
+    if has_empty_should(filter) {
+        return Err(
+            "should is empty, which matches nothing in Qdrant's server and everything in its \
+                    local mode; omit it or add a condition"
+                .into(),
+        );
+    }
     Ok(Kind::Nested(Box::new(NestedCondition {
-        key: parse_string(key, "key")?.to_owned(),
+        key: parse_key(key, "key")?.to_owned(),
         filter: Some(Box::new(parse_clauses(filter)?)),
     }))
     .into())
@@ -135,14 +153,25 @@ pub(super) fn parse_condition(value: &Value) -> ParseResult<Filter> {
         [("has_vector", generation)] => {
             parse_string(generation, "has_vector").map(Filter::has_vector)
         }
-        [("is_empty", field)] => parse_string(&field["key"], "is_empty.key").map(Filter::is_empty),
-        [("is_null", field)] => parse_string(&field["key"], "is_null.key").map(Filter::is_null),
+        [("is_empty", field)] => parse_key(&field["key"], "is_empty.key").map(Filter::is_empty),
+        [("is_null", field)] => parse_key(&field["key"], "is_null.key").map(Filter::is_null),
         [("nested", nested)] => {
             parse_nested(nested).map_err(|message| format!("nested: {message}"))
         }
         _ if value.get("key").is_some() => parse_field_condition(value),
         _ => parse_clauses(value),
     }
+}
+
+/// Qdrant refuses the syntax of JSONPath. As a field name, it would match no value, so that a negated
+/// condition matches every item.
+fn parse_key<'a>(value: &'a Value, field: &str) -> ParseResult<&'a str> {
+    let key = parse_string(value, field)?;
+    if (key.split('.')).any(|part| matches!(part.trim_end_matches("[]"), "$" | "*" | "**")) {
+        let expected = "field names joined by dots, without `$` or wildcards";
+        return Err(format!("{field}: {}", describe_mismatch(value, expected)));
+    }
+    Ok(key)
 }
 
 pub(super) fn parse_string<'a>(value: &'a Value, field: &str) -> ParseResult<&'a str> {
@@ -152,7 +181,7 @@ pub(super) fn parse_string<'a>(value: &'a Value, field: &str) -> ParseResult<&'a
 }
 
 fn parse_field_condition(value: &Value) -> ParseResult<Filter> {
-    let key = parse_string(&value["key"], "key")?;
+    let key = parse_key(&value["key"], "key")?;
     let mut fields = list_fields(value)?;
     fields.retain(|(name, _)| *name != "key");
     match fields[..] {

@@ -16,6 +16,8 @@ use super::bounded::BoundedList;
 use super::sparse::parse_sparse_vector;
 use super::{PointId, describe_mismatch, parse_json};
 
+const MAX_OPTIONAL_FIELD_COUNT: usize = 64;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Point<'a> {
@@ -143,10 +145,15 @@ pub struct BackfillPoint<'a> {
     #[serde(borrow)]
     vector: &'a RawValue,
     embedded_fields: Option<&'a RawValue>,
+    optional_fields: Option<BoundedList<String, MAX_OPTIONAL_FIELD_COUNT>>,
 }
 
 impl BackfillPoint<'_> {
-    pub fn into_vectors(self, body: &JsonBody) -> Result<impl Iterator<Item = BackfillVector>> {
+    pub fn into_vectors(
+        self,
+        body: &JsonBody,
+        replaces_vectors: bool,
+    ) -> Result<impl Iterator<Item = BackfillVector>> {
         let PointId(id) = self.id;
         let version = self.version.ok_or_else(|| {
             Error::invalid_argument(format!(
@@ -167,7 +174,10 @@ impl BackfillPoint<'_> {
             .transpose()
             .map_err(|error| error.add_context(format_args!("id {id}: embedded_fields")))?
             .unwrap_or_default();
+        let optional_fields = self.optional_fields.map_or(Vec::new(), |names| names.0);
         Ok(vectors.into_iter().map(move |vector| BackfillVector {
+            replaces_vectors,
+            optional_fields: optional_fields.clone(),
             embedded_fields: embedded_fields.clone(),
             id: Some(id.clone()),
             version,

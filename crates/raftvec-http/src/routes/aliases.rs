@@ -36,8 +36,9 @@ enum AliasAction {
 }
 
 pub async fn update_aliases(context: Context) -> HttpResult {
-    let client = context.get_admin_client()?;
+    context.get_client(Action::Administer)?;
     let UpdateBody { actions } = context.parse_body()?;
+    let client = context.get_admin_client()?;
     let changes = Vec::from_iter(actions.into_iter().map(|action| {
         let (alias, kind) = match action {
             AliasAction::Create {

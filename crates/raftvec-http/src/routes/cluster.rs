@@ -30,7 +30,8 @@ pub async fn get_status(context: Context) -> HttpResult {
 
 pub async fn get_topology(context: Context) -> HttpResult {
     let client = context.get_client(Action::ReadTopology)?;
-    Ok(context.build_response(json!({"nodes": client.refresh_topology().await?.nodes})))
+    let nodes = &client.refresh_topology().await?.nodes;
+    Ok(context.build_response(json!({"nodes": nodes, "uses_tls": client.uses_tls()})))
 }
 
 #[derive(Default, Deserialize)]
@@ -104,7 +105,9 @@ pub async fn force_rejoin(context: Context) -> HttpResult {
         shard_index,
         accept_data_loss,
     };
-    let response = context.get_admin_client()?.force_rejoin(request).await?;
+    let client = context.get_admin_client()?;
+    context.check_no_tenant("give up writes")?;
+    let response = client.force_rejoin(request).await?;
     Ok(context.build_response(json!({"replica_count": response.replica_count})))
 }
 

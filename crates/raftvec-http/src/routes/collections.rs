@@ -83,8 +83,9 @@ fn parse_sparse_fields(fields: Value) -> Result<Vec<SparseFieldSpec>> {
 }
 
 pub async fn create_collection(context: Context) -> HttpResult {
-    let client = context.get_admin_client()?;
+    context.get_client(Action::Administer)?;
     let body: CreateBody = context.parse_body()?;
+    let client = context.get_admin_client()?;
     let spec = CollectionSpec {
         name: context.path.collection.clone(),
         shard_count: body.shard_number.map_or(0, NonZeroU32::get),

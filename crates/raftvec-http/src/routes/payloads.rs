@@ -40,6 +40,11 @@ pub fn convert_edit(context: &Context, kind: EditKind, body: EditBody) -> Result
     let selection = parse_selection(body.points, body.filter)?;
     let payload = (body.payload.map(|json| copy_payload(&context.body, json))).transpose()?;
     let change = match (kind, payload, body.key, body.keys) {
+        (EditKind::Set, _, Some(key), _) if key.is_empty() => {
+            return Err(Error::invalid_argument(
+                "key is empty; omit it to set fields at the top level",
+            ));
+        }
         (EditKind::Set, Some(payload), key, None) => {
             let key = key.unwrap_or_default();
             Change::Set(SetPayload { payload, key })

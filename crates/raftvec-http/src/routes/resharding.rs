@@ -43,8 +43,8 @@ struct ShardCountBody {
 }
 
 pub async fn add_shards(context: Context) -> HttpResult {
-    let client = context.get_admin_client()?;
     let ShardCountBody { shard_count } = context.parse_body()?;
+    let client = context.get_admin_client()?;
     let request = AddShardsRequest {
         collection: context.path.collection.clone(),
         shard_count,

@@ -135,6 +135,7 @@ pub async fn set_tenant_policy(context: Context) -> HttpResult {
     let policy = Operation::SetTenantPolicy(TenantPolicy {
         is_explicit: explicit,
     });
+    context.check_no_tenant("set the policy")?;
     context.write_for_all_tenants(policy).await?;
     Ok(context.build_response(true))
 }

@@ -147,6 +147,7 @@ pub fn convert_vector_update(context: &Context, body: VectorUpdateBody) -> Resul
         condition: body.update_filter.map(Into::into),
         requires_existing_ids: true,
         is_dry_run: false,
+        removes_omitted_vectors: context.removes_omitted_vectors,
     };
     Ok((body.shard_key, Operation::UpdateVectors(update)))
 }
@@ -164,13 +165,15 @@ struct BackfillBody<'a> {
     #[serde(borrow)]
     points: BoundedList<BackfillPoint<'a>>,
     shard_key: Option<ShardKey>,
+    #[serde(default)]
+    replace: bool,
 }
 
 fn parse_backfill(context: &Context) -> Result<ParsedWrite> {
     let body: BackfillBody = context.parse_body()?;
     let mut vectors = Vec::new();
     for point in body.points {
-        vectors.extend(point.into_vectors(&context.body)?);
+        vectors.extend(point.into_vectors(&context.body, body.replace)?);
     }
     Ok((body.shard_key, Operation::Backfill(Backfill { vectors })))
 }

@@ -78,6 +78,10 @@ impl NodeConnector for ProxyConnector {
         connector.get_topology(node, request).await
     }
 
+    fn uses_tls(&self) -> bool {
+        self.without_key.uses_tls()
+    }
+
     fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
         get_request_connector()?.get_admin_client(node)
     }

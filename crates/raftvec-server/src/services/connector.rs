@@ -118,6 +118,10 @@ impl NodeConnector for ForwardingConnector {
         read_topology(&self.cluster, request).await
     }
 
+    fn uses_tls(&self) -> bool {
+        self.peers.uses_tls()
+    }
+
     fn get_admin_client(&self, node: &Node) -> Result<AdminClient<GrpcChannel>> {
         self.peers.get_admin_client(node)
     }

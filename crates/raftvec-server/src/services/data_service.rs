@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use prost::Message;
 use raftvec_api::data_server::Data;
+use raftvec_api::write_request::Operation;
 use raftvec_api::{
-    Error, REPLICA_REFUSALS, ReadRequest, ReadResponse, RefusalCounts, Result, Target,
-    WriteRequest, WriteResponse, create_old_program_error,
+    Describe, Error, ErrorCode, REPLICA_REFUSALS, ReadRequest, ReadResponse, RefusalCounts, Result,
+    Target, WriteRequest, WriteResponse, create_old_program_error, require_field,
 };
 use raftvec_auth::{Action, Caller};
 use raftvec_client::{Client, RequestOptions};
@@ -80,7 +81,34 @@ impl DataService {
                 .inspect_err(|error| count_refusal(error, caller, &target));
         }
         request.validate()?;
+        if matches!(request.operation, Some(Operation::MergeDeletedTenant(_)))
+            && caller.check_action(Action::Administer).is_err()
+        {
+            Box::pin(self.verify_tenant_deletion(&mut request)).await?;
+        }
         self.connector.write_or_relay(request).await
+    }
+
+    /// The home shard trusts a merge's `deleted_layout_version`, with which a caller that may not
+    /// move tenants could move a live one. This clears the field unless the tenant is deleted.
+    async fn verify_tenant_deletion(&self, request: &mut WriteRequest) -> Result<()> {
+        let (Some(target), Some(Operation::MergeDeletedTenant(merge))) =
+            (&request.target, &mut request.operation)
+        else {
+            return Ok(());
+        };
+        // The route selects the collection, whatever `target.collection` is.
+        let route = require_field("target.route", target.route.as_ref())?;
+        let shard =
+            (self.connector.cluster).get_replica(&route.collection_uuid, route.shard_index)?;
+        let spec = require_field("spec", shard.collection.spec.as_ref())?;
+        let session = (self.router.open_session(&spec.name)).with_tenant(&target.tenant);
+        match session.describe(Describe::default()).await {
+            Ok(_) => merge.deleted_layout_version = None,
+            Err(error) if error.code() == ErrorCode::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     pub async fn handle_read(

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::limits::MAX_REQUEST_BYTES;
 use raftvec_api::{
-    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, Error, Result,
-    SparseVector, UpdateVectors, Vector, WritePlan, require_field,
+    BackfillVector, CLUSTER_VERSION_2, CLUSTER_VERSION_3, CLUSTER_VERSION_4, CLUSTER_VERSION_5,
+    Error, Result, SparseVector, UpdateVectors, Vector, WritePlan, require_field,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 
@@ -93,6 +93,9 @@ impl ItemWriter<'_> {
                 .and_then(|vectors| self.compute_changed_section(item, vectors));
             if is_replacement {
                 self.check_active_generations(item, vectors)?;
+                if !update.removes_omitted_vectors {
+                    self.check_no_omitted_vector(item, vectors)?;
+                }
                 copied_bytes += self.view.items.get_content_length(item);
             } else if section.is_some() {
                 copied_bytes +=
@@ -116,6 +119,7 @@ impl ItemWriter<'_> {
 
     pub fn backfill_vectors(&mut self, entries: &[BackfillVector]) -> Result<usize> {
         let mut current_entries = Vec::with_capacity(entries.len());
+        let mut replaceable_items = BTreeSet::new();
         let mut compared_bytes = 0;
         for entry in entries {
             let id = Id::from_message(entry.id.as_ref())?;
@@ -133,6 +137,7 @@ impl ItemWriter<'_> {
                     || is_enabled(Mutation::AcceptStaleBackfill)
             };
             let item = self.find_item(id).filter(is_current);
+            replaceable_items.extend(item.filter(|_| entry.replaces_vectors));
             current_entries.extend(item.map(|item| (id, item, generation_index, vector)));
         }
         if self.keeps_other_generations() {
@@ -159,9 +164,14 @@ impl ItemWriter<'_> {
         for (&item, (vectors, entry_count)) in &selected {
             let is_replacement = self.has_different_vector(item, vectors);
             // Skipping instead of refusing lets a batch be embedded twice with unequal rounding.
-            if !is_replacement || !self.has_omitted_vector(item, vectors) {
-                changes.push((item, vectors, is_replacement, entry_count));
+            if is_replacement && self.find_omitted_vector(item, vectors).is_some() {
+                continue;
             }
+            if is_replacement && self.needs_explicit_removal() && !replaceable_items.contains(&item)
+            {
+                return Err(self.create_replacement_refusal(item, vectors));
+            }
+            changes.push((item, vectors, is_replacement, entry_count));
         }
         let replacements = changes.iter().filter(|change| change.2);
         let sizes = replacements.map(|change| self.view.items.get_content_length(change.0));
@@ -189,7 +199,7 @@ impl ItemWriter<'_> {
             return false;
         }
         *compared_bytes += self.view.items.get_content_length(item);
-        entry.matches_embedded_fields(&self.view.items.get_payload(item))
+        entry.matches_embedded_fields(&self.view.items.get_payload(item), self.view.format_version)
             || is_enabled(Mutation::AcceptChangedEmbeddedFields)
     }
 
@@ -219,9 +229,38 @@ impl ItemWriter<'_> {
         generation.find_vector(&self.view.items, item).is_some()
     }
 
-    fn has_omitted_vector(&self, item: Location, vectors: &NewVectors) -> bool {
+    /// Returns whether a request must allow the loss of a stored vector that it may not intend.
+    fn needs_explicit_removal(&self) -> bool {
+        self.view.format_version >= CLUSTER_VERSION_5
+    }
+
+    /// Returns the index of a generation that the item has and `vectors` lacks.
+    fn find_omitted_vector(&self, item: Location, vectors: &NewVectors) -> Option<usize> {
         (0..self.view.generations.len())
-            .any(|index| !vectors.contains_key(&index) && self.has_vector(item, index))
+            .find(|index| !vectors.contains_key(index) && self.has_vector(item, *index))
+    }
+
+    fn check_no_omitted_vector(&self, item: Location, vectors: &NewVectors) -> Result<()> {
+        let omitted = self.find_omitted_vector(item, vectors);
+        (omitted.filter(|_| self.needs_explicit_removal())).map_or(Ok(()), |index| {
+            let error = Error::invalid_argument(format!(
+                "the update replaces a vector, which would remove the item's vector {:?}; send \
+                 that one too, or allow its removal with the header \
+                 `x-raftvec-remove-omitted-vectors: true` (removes_omitted_vectors in gRPC)",
+                self.view.generations[index].get_name()
+            ));
+            Err(add_id_context(error, self.view.items.get_key(item).id))
+        })
+    }
+
+    fn create_replacement_refusal(&self, item: Location, vectors: &NewVectors) -> Error {
+        let get_name = |&index: &usize| self.view.generations[index].get_name();
+        let error = Error::invalid_argument(format!(
+            "the backfill would replace the item's stored vectors of {:?}; name the generation \
+             that it lacks, or allow the replacement with `replace` (replaces_vectors in gRPC)",
+            Vec::from_iter(vectors.keys().map(get_name))
+        ));
+        add_id_context(error, self.view.items.get_key(item).id)
     }
 
     fn has_different_vector(&self, item: Location, vectors: &NewVectors) -> bool {

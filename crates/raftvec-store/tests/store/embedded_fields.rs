@@ -19,6 +19,7 @@ fn embed_seeds(items: &[Item], generation: &str) -> Write {
             id: item.id.clone(),
             version: item.version,
             vector: Some(create_vector(generation, get_number(item))),
+            optional_fields: vec!["title".into()],
             ..BackfillVector::default()
         };
         (entry.with_embedded_fields(&item.payload, &["seed", "title"])).unwrap()

@@ -19,7 +19,7 @@ use crate::contents::Contents;
 use crate::releases::{PREVIOUS_CLUSTER_VERSION, PREVIOUS_RELEASE, find_release_binary};
 use crate::snapshots::compute_digests;
 use crate::versioned_writes::send_versioned_writes;
-use crate::writer::{GRAPH_TENANT, build_spec, check_indexed, load_tenants};
+use crate::writer::{GRAPH_ARGUMENT, GRAPH_TENANT, build_spec, check_indexed, load_tenants};
 use crate::{BINARY, COLLECTION, TIMEOUT, check_recall, open_session};
 
 const PROXY_PORT_OFFSET: u16 = 100;
@@ -46,7 +46,11 @@ struct Upgrade {
 
 impl Upgrade {
     async fn start(previous_binary: &Path) -> Result<Self> {
-        let cluster = LocalCluster::start(ClusterOptions::new(previous_binary, 3)).await?;
+        let cluster = LocalCluster::start(ClusterOptions {
+            arguments: vec![GRAPH_ARGUMENT.into()],
+            ..ClusterOptions::new(previous_binary, 3)
+        })
+        .await?;
         cluster
             .connect()?
             .create_collection(build_spec(COLLECTION))

@@ -143,6 +143,11 @@ async fn check_cluster_archive(path: &Path) -> Result<()> {
     let mut cluster = create_cluster(BINARY.as_ref(), &server)?;
     cluster.start_nodes()?;
     cluster.initialize().await?;
+    let client = cluster.connect()?;
+    wait_until(TIMEOUT, || async {
+        Ok(client.fetch_current_topology().await?)
+    })
+    .await?;
     run_command(&cluster.nodes[0], &["restore", BUCKET_URL]).await?;
     check_contents(&cluster, COLLECTION).await?;
 

@@ -68,6 +68,7 @@ pub async fn send_versioned_writes(
         });
     let update = UpdateVectors {
         items: items.collect(),
+        removes_omitted_vectors: true,
         ..UpdateVectors::default()
     };
     session.update_vectors(update).await?;

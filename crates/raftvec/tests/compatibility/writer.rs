@@ -33,6 +33,8 @@ const STRING_ID_TENANT: &str = "string-ids";
 const GRAPH_ITEM_COUNT: u64 = 2_800;
 pub const DIMENSION: usize = 8;
 pub const MANUAL_SNAPSHOTS_ARGUMENT: &str = "--recovery-budget-ms=86400000";
+/// Gives [`GRAPH_TENANT`] its graph.
+pub const GRAPH_ARGUMENT: &str = "--graph-threshold=2560";
 
 #[tokio::test]
 #[ignore = "adds archives to the repository; run it once for each release"]
@@ -138,7 +140,9 @@ async fn start_cluster(binary: &Path, data_directory: &Path) -> Result<LocalClus
     {
         change_catalog(&cluster).await?;
     }
-    cluster.nodes[0].arguments = vec![MANUAL_SNAPSHOTS_ARGUMENT.to_owned()];
+    cluster.nodes[0].arguments = [MANUAL_SNAPSHOTS_ARGUMENT, GRAPH_ARGUMENT]
+        .map(String::from)
+        .into();
     cluster.nodes[0].restart()?;
     cluster.wait_until_ready().await?;
     change_catalog(&cluster).await?;
@@ -270,6 +274,7 @@ pub fn list_item_operations(first_id: u64, revision: u64) -> [Operation; 6] {
                     sparse_vectors: Vec::new(),
                 })
                 .collect(),
+            removes_omitted_vectors: true,
             ..UpdateVectors::default()
         }),
         Operation::EditPayload(PayloadEdit {

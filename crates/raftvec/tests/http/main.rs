@@ -1,6 +1,7 @@
 //! The HTTP API on real processes.
 
 mod aliases;
+mod ambiguous_writes;
 mod api;
 mod bad_input;
 mod collections;

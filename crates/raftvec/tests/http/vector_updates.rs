@@ -44,7 +44,9 @@ async fn replacing_a_vector_leaves_no_generation_stale() {
 
     api.call(&format!("POST {R}/generations/v2/deactivate"), "")
         .await;
-    api.call(UPDATE, build_update(9..10, &new_v1)).await;
+    let request = api.build_request(0, UPDATE, build_update(9..10, &new_v1));
+    let reply = send_request(request.header("x-raftvec-remove-omitted-vectors", "true")).await;
+    reply.get_result();
     let replaced = get_point(&api, 9).await;
     assert_eq!(
         (&replaced["vector"], &replaced["payload"]),

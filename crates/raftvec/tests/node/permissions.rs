@@ -272,3 +272,72 @@ async fn term_statistics_have_only_the_tenant_of_the_key() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_of_a_tenant_merges_it_only_after_its_deletion() -> Result<()> {
+    let fixture = Fixture::start().await?;
+    let (admin, session) = (
+        fixture.connect("admin")?,
+        fixture.open_session("admin", "b")?,
+    );
+    session.write(build_upsert(), None).await?;
+    let request = AddShardsRequest {
+        collection: "c".into(),
+        shard_count: 3,
+    };
+    let collection = admin.add_shards(request).await?;
+    let wait_for_shards = async |expected: &[u32]| {
+        let check_layout = || async {
+            let session = session.with_tenant("");
+            let description = session.describe(Describe { list_tenants: true });
+            let placement = description.await?.placements.remove(0);
+            let is_finished = placement
+                .tenant_move
+                .is_some_and(|known| !known.is_running());
+            let layout = placement.layout.unwrap_or_default();
+            ensure!(
+                is_finished && layout.shard_indexes == expected,
+                "{layout:?}"
+            );
+            Ok(())
+        };
+        wait_until(TIMEOUT, check_layout).await
+    };
+    session.move_tenant(vec![1, 2]).await?;
+    wait_for_shards(&[1, 2]).await?;
+
+    let merge = WriteRequest {
+        target: Some(Target {
+            collection: "other".into(),
+            tenant: "b".into(),
+            route: Some(ShardRoute::new(collection.uuid, 0)),
+        }),
+        operation: Some(Operation::MergeDeletedTenant(MergeDeletedTenant {
+            deleted_layout_version: Some(0),
+        })),
+        ..WriteRequest::default()
+    };
+    let send_merge = || async {
+        let mut errors = Vec::new();
+        for address in fixture.cluster.list_grpc_addresses() {
+            let mut client = DataClient::new(build_channel(&address, None, None)?);
+            match client.write(build_request("key-b", merge.clone())).await {
+                Ok(_) => return Ok(()),
+                Err(error) => errors.push(error),
+            }
+        }
+        anyhow::bail!("{errors:?}")
+    };
+    wait_until(TIMEOUT, send_merge).await?;
+    wait_for_shards(&[1, 2]).await?;
+
+    let deletion = Operation::DeleteTenant(DeleteTenant {
+        prevents_revival: true,
+        ..DeleteTenant::default()
+    });
+    let own_session = fixture.open_session("key-b", "b")?;
+    own_session.write(deletion, None).await?;
+    let merge = Operation::MergeDeletedTenant(MergeDeletedTenant::default());
+    own_session.write(merge, None).await?;
+    wait_for_shards(&[0]).await
+}

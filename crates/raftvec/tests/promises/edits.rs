@@ -30,6 +30,7 @@ async fn conditional_writes_and_edits_skip_deleted_items_and_survive_a_restart()
     assert_eq!(response.affected_count, 10);
     let items = build_items(0..30, 1, &["v1"]).into_iter();
     let update = UpdateVectors {
+        removes_omitted_vectors: false,
         requires_existing_ids: false,
         is_dry_run: false,
         items: Vec::from_iter(items.map(|Item { id, vectors, .. }| ItemVectors {

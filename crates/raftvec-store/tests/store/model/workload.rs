@@ -66,6 +66,7 @@ pub fn draw_write(random: &mut Random, model: &Model) -> (&'static str, Write) {
         108..114 => Write::UpdateVectors(UpdateVectors {
             requires_existing_ids,
             is_dry_run: false,
+            removes_omitted_vectors: true,
             items: batch
                 .map(|_| draw_item(random, model, tenant))
                 .map(|Item { id, vectors, .. }| ItemVectors {
@@ -126,6 +127,7 @@ fn draw_backfill(random: &mut Random, model: &Model, tenant: &str) -> Write {
             - u64::from(random.random_bool(0.05)),
         id: Some(id),
         vector: Some(create_vector(generation, random.random())),
+        replaces_vectors: true,
         ..Default::default()
     });
     Write::Backfill(Backfill {

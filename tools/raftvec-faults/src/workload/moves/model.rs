@@ -111,6 +111,7 @@ impl TenantModel {
                     }
                 }
                 let update = UpdateVectors {
+                    removes_omitted_vectors: true,
                     items: Vec::from_iter(ids.iter().map(|&id| ItemVectors {
                         id: Some(id.into()),
                         vectors: vec![build_vector("optional", id)],

@@ -50,6 +50,7 @@ pub fn encode_edit(tenant: &Tenant, write_id: WriteId, edit: &Edit) -> Operation
                 condition: encode_filter(*condition),
                 requires_existing_ids: false,
                 is_dry_run: false,
+                removes_omitted_vectors: true,
             })
         }
         Edit::OverwritePayload(keys) => {

@@ -118,6 +118,8 @@ pub fn encode_change(tenant: &Tenant, write_id: WriteId, change: &Change) -> Wri
                     true => format!(r#"{{"write_id": {}}}"#, source.write_id).into(),
                     false => Default::default(),
                 },
+                optional_fields: Vec::new(),
+                replaces_vectors: true,
             };
             WriteOperation::Backfill(api::Backfill {
                 vectors: sources.iter().map(build_entry).collect(),
