@@ -207,7 +207,14 @@ paths:
     put:
       operationId: update_vectors
       summary: Replace some vectors of existing items
-      parameters: *write_parameters
+      parameters: &vector_update_parameters
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Tenant"
+        - $ref: "#/components/parameters/Routing"
+        - $ref: "#/components/parameters/Model"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RemoveOmittedVectors"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/UpdateVectors"}}}
       responses:
@@ -300,7 +307,7 @@ paths:
     post:
       operationId: write_batch
       summary: Apply several writes in order
-      parameters: *write_parameters
+      parameters: *vector_update_parameters
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/WriteBatch"}}}
       responses:
@@ -676,6 +683,11 @@ components:
       in: header
       description: The model of the request's vectors, or a JSON object with one for each generation
       schema: {type: string}
+    RemoveOmittedVectors:
+      name: x-raftvec-remove-omitted-vectors
+      in: header
+      description: A vector update may remove the vectors of inactive generations that it omits
+      schema: {type: boolean}
     Routing:
       name: x-raftvec-routing
       in: header
@@ -1150,6 +1162,10 @@ components:
         embedded_fields:
           type: [object, "null"]
           description: Each top-level payload field that was embedded, with its value. Edits of other fields then do not skip the point.
+        optional_fields:
+          type: [array, "null"]
+          items: {type: string}
+          description: The embedded_fields that a payload may lack
     VectorList: {type: array, items: {$ref: "#/components/schemas/AnyVector"}}
     Batch:
       type: object
@@ -1183,6 +1199,7 @@ components:
       required: [points]
       properties:
         points: {type: array, items: {$ref: "#/components/schemas/BackfillPoint"}}
+        replace: {type: boolean, description: Allows the replacement of all of a point's vectors}
     Selection:
       allOf: [{$ref: "#/components/schemas/TenantScope"}]
       type: object
@@ -1658,6 +1675,7 @@ components:
       type: object
       required: [nodes]
       properties:
+        uses_tls: {type: boolean}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     InitializationResult:
       type: object
