@@ -17,6 +17,8 @@ const MIN_FIRST_FRAME_GAIN: f64 = 1.3;
 const MAX_FIRST_FRAME_ROW_COUNT: usize = 1 << 16;
 /// Another sample of the same rows gains less than this.
 const MAX_CONFIRMED_CENTER_GAIN: f64 = 1.2;
+/// A center that a purge keeps lies on a grid that is at most this much finer than that of a new one.
+const MAX_GRID_RATIO: f64 = 4.0;
 /// A frame whose scale is off by this factor is replaced, well before estimates overflow.
 const MAX_SCALE_RATIO: f32 = 1024.0;
 
@@ -24,6 +26,17 @@ pub(super) struct CenterSample {
     vectors: Vec<Vec<f32>>,
     /// Its center is the componentwise median.
     pub frame: Frame,
+    /// The median on the sample's grid. Each component of the median itself is that of one row, which
+    /// a table would keep after that row's deletion.
+    rounded_center: Vec<f32>,
+}
+
+/// Returns the multiple of `spacing` that is nearest to `value`, or `value` if `spacing` is 0.
+fn round_to_grid(value: f32, spacing: f64) -> f32 {
+    match spacing > 0.0 {
+        true => ((f64::from(value) / spacing).round() * spacing) as f32,
+        false => value,
+    }
 }
 
 impl CenterSample {
@@ -35,7 +48,21 @@ impl CenterSample {
             .collect::<Option<_>>()?;
         let sample = Vec::from_iter(vectors.iter().map(Vec::as_slice));
         let frame = Frame::fit_sample(table.context.config.metric, &sample);
-        Some(Self { vectors, frame })
+        let mut sample = Self {
+            vectors,
+            frame,
+            rounded_center: Vec::new(),
+        };
+        let (median, spacing) = (sample.frame.get_center(), sample.compute_grid_spacing());
+        sample.rounded_center = Vec::from_iter(median.iter().map(|&x| round_to_grid(x, spacing)));
+        Some(sample)
+    }
+
+    /// Returns a power of two between a quarter and half of a component's typical deviation. Rounding to
+    /// it adds at most 2% to the spread.
+    fn compute_grid_spacing(&self) -> f64 {
+        let variance = self.compute_spread(self.frame.get_center()) / self.vectors[0].len() as f64;
+        (variance.sqrt() / 2.0).log2().floor().exp2()
     }
 
     /// A high quantile ignores outliers, and unlike the median it does not make the center alternate
@@ -54,10 +81,13 @@ impl CenterSample {
         self.compute_spread(old_center) > min_gain * self.compute_spread(self.frame.get_center())
     }
 
-    /// Returns whether the center of the table's records is as good for the sample as its own. It then
-    /// tells no more than the live rows do.
+    /// Returns whether the center of the table's records is as good for the sample as its own, and about
+    /// as coarse. It then tells no more than the live rows do.
     pub fn confirms_center(&self, table: &Table) -> bool {
-        !self.has_gain(table.quantizer.get_center(), MAX_CONFIRMED_CENTER_GAIN)
+        let center = table.quantizer.get_center();
+        let spacing = self.compute_grid_spacing() / MAX_GRID_RATIO;
+        !self.has_gain(center, MAX_CONFIRMED_CENTER_GAIN)
+            && center.iter().all(|&x| round_to_grid(x, spacing) == x)
     }
 
     /// Returns whether a graph could rank these rows by their dot products.
@@ -72,7 +102,7 @@ impl CenterSample {
     /// Returns the center for a new table's records.
     pub fn select_center<'a>(&'a self, old_center: &'a [f32]) -> &'a [f32] {
         match self.has_gain(old_center, MIN_CENTER_GAIN) {
-            true => self.frame.get_center(),
+            true => &self.rounded_center,
             false => old_center,
         }
     }

@@ -225,6 +225,37 @@ fn purge_removes_a_frame_and_a_center_that_equal_deleted_rows() {
 }
 
 #[test]
+fn purge_removes_a_deleted_row_from_the_center_of_a_graph_and_then_keeps_the_graph() {
+    let mut generator = Generator::new(DIMENSION, 7);
+    let deleted = map_components(generator.sample_gaussian(1), |_, x| x + 50.0).remove(0);
+    let mut fixture = build_with_cells(vec![deleted.clone(); 400]);
+    fixture.index.set_graph_threshold(2000);
+    let kept = map_components(generator.sample_gaussian(3000), |index, x| {
+        x + deleted[index]
+    });
+    fixture.append_vectors(kept);
+    fixture.finish_maintenance();
+    fixture.remove_rows(0..400);
+    let count_deleted_components = |fixture: &Fixture| {
+        let root = fixture.save().encode_root();
+        let is_saved = |x: &&f32| root.windows(4).any(|window| window == x.to_le_bytes());
+        deleted.iter().filter(is_saved).count()
+    };
+    assert!(fixture.get_current_table().state.lock().has_graph);
+    assert_eq!(count_deleted_components(&fixture), DIMENSION);
+    finish_purge(&fixture, 1);
+    fixture.finish_maintenance();
+    assert_eq!(count_deleted_components(&fixture), 0);
+    assert_all_rows_are_found(&fixture);
+
+    let table_id = fixture.get_current_table().id;
+    fixture.remove_rows(400..410);
+    finish_purge(&fixture, 2);
+    assert_eq!(fixture.get_current_table().id, table_id);
+    assert!(fixture.get_current_table().state.lock().has_graph);
+}
+
+#[test]
 fn paced_sweep_of_an_idle_tenant_delays_neither_its_conversion_nor_a_purge() {
     let mut generator = Generator::new(8, 8);
     let mut fixture = Fixture::build(Metric::Euclidean, generator.sample_gaussian(50_000));
