@@ -232,6 +232,12 @@ impl Context {
     }
 
     pub fn parse_body<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
+        // Serde would assign the elements to the fields of `T`, in order.
+        if self.body.text.trim_ascii_start().starts_with(b"[") {
+            return Err(Error::invalid_argument(
+                "the body is a list; expected an object",
+            ));
+        }
         self.body.parse()
     }
 

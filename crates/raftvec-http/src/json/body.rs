@@ -58,12 +58,6 @@ impl JsonBody {
 
     /// Parses the body. A raw value in the result is incomplete until it is [expanded](Self::expand).
     pub fn parse<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
-        // Serde would assign the elements to the fields of `T`, in order.
-        if self.text.trim_ascii_start().starts_with(b"[") {
-            return Err(Error::invalid_argument(
-                "the body is a list; expected an object",
-            ));
-        }
         // Only an error from the original text has the right line and column.
         parse_json(&self.get_outline().text)
             .map_err(|error| parse_json::<T>(&self.text).err().unwrap_or(error))
