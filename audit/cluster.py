@@ -81,6 +81,7 @@ class Cluster:
         self.disk_change_count = 0
         self.has_new_release = False
         self.node_options: list[str] = []
+        self.default_headers: dict[str, str] = {}
         self.environment = {k: v for k, v in os.environ.items() if not k.startswith("AWS_")}
 
     def choose_api(self, generator: random.Random, *, is_native: bool | None = None) -> str:
@@ -110,7 +111,8 @@ class Cluster:
         max_staleness_ms: int | None = None,
     ) -> Response:
         """Sends one request, without retries."""
-        request = Request(method, path, body, headers or {}, timeout_s, max_staleness_ms)
+        headers = self.default_headers | (headers or {})
+        request = Request(method, path, body, headers, timeout_s, max_staleness_ms)
         if api != "http":
             send_call = (
                 self.grpc.send_native_call if api == "native" else self.grpc.send_qdrant_call

@@ -2,10 +2,12 @@
 
 import asyncio
 import math
+import random
 import time
 import uuid
+from typing import Protocol
 
-from audit.clients import Workload
+from audit.cluster import Cluster
 from audit.model import Json, Response
 
 VECTORS = {"v1": {"size": 2, "distance": "Dot"}}
@@ -26,10 +28,19 @@ def is_refused(write: Json) -> bool:
     return bool(write["status"] == 503 or 400 <= write["status"] < 500)
 
 
+class ClientContext(Protocol):
+    """What a feature's client needs of either audit's workload."""
+
+    cluster: Cluster
+    generator: random.Random
+    # Cleared while the clients must send nothing.
+    is_active: asyncio.Event
+
+
 class FeatureClient:
     """Sends requests to random hosts."""
 
-    def __init__(self, workload: Workload) -> None:
+    def __init__(self, workload: ClientContext) -> None:
         """Sends nothing."""
         self.workload, self.cluster, self.generator = workload, workload.cluster, workload.generator
 

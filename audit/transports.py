@@ -294,15 +294,18 @@ class GrpcClient:
             "target": {"collection": collection, "tenant": tenant_body.get("shard_key", "")}
         }
         tokens = self.decode_tokens(request.headers.get("x-raftvec-session", ""))
+        metadata = [item for item in request.headers.items() if item[0] == "api-key"]
         if route in READ_ROUTES:
             fields |= build_native_read(route, body)
             fields |= {"tokens": tokens, "max_staleness_ms": request.max_staleness_ms}
-            call = stub.Read(self.api["ReadRequest"](**fields), timeout=request.timeout_s)
+            call = stub.Read(
+                self.api["ReadRequest"](**fields), timeout=request.timeout_s, metadata=metadata
+            )
         else:
             if key := request.headers.get("Idempotency-Key"):
                 fields["write_id"] = {"client_id": uuid.UUID(key).bytes, "sequence": 1}
             message = self.api["WriteRequest"](**fields, **build_native_write(route, body))
-            call = stub.Write(message, timeout=request.timeout_s)
+            call = stub.Write(message, timeout=request.timeout_s, metadata=metadata)
         try:
             response = await call
         except grpc.aio.AioRpcError as error:

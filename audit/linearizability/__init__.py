@@ -1,0 +1,1 @@
+"""An audit with concurrent writers of the same keys, under overlapping faults."""
