@@ -24,12 +24,13 @@ const JSON_MESSAGES: &[&str] = &[
     "SparseFieldSpec",
 ];
 
-/// Messages in the state of a tenant's move. Snapshots store the first three with postcard, so a new
-/// field in those needs a new cluster version.
-const MOVE_MESSAGES: [&str; 6] = [
+/// Messages in the state of a tenant's move. Snapshots store the first three, so a new field in those
+/// needs a new cluster version.
+const MOVE_MESSAGES: [&str; 7] = [
     "Cutover",
     "TenantLayout",
     "TenantMove",
+    "TenantErasures",
     "PartitionState",
     "PayloadIndexSpec",
     "ShardSchema",

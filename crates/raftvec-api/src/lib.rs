@@ -44,6 +44,7 @@ mod slice_exclusion;
 mod sparse;
 mod stored_message;
 mod stored_payload;
+mod tenant_erasures;
 mod tenant_move;
 mod text_test;
 mod token;

@@ -98,6 +98,13 @@ impl ShardRoute {
 }
 
 impl Topology {
+    /// Returns the collection that has `name`, or that alias.
+    pub fn resolve_collection(&self, name: &str) -> Option<&crate::Collection> {
+        let name = self.aliases.get(name).map_or(name, String::as_str);
+        (self.collections.iter())
+            .find(|known| known.spec.as_ref().is_some_and(|spec| spec.name == name))
+    }
+
     /// Returns the cluster version. A node of release 0.1.0 does not set the field.
     pub fn get_cluster_version(&self) -> u32 {
         self.cluster_version.max(CLUSTER_VERSION_1)

@@ -179,6 +179,8 @@ impl Backup<'_> {
         replicas: &[&RemoteReplica],
     ) -> ShardResult<CopiedState> {
         let (snapshots, time) = capture_shards(sources, replicas, self.clock).await?;
+        let manifests = snapshots.iter().map(|snapshot| &snapshot.manifest);
+        self.store.remove_abandoned_files(manifests).await;
         let sizes = snapshots
             .iter()
             .map(|snapshot| snapshot.manifest.get_total_bytes());

@@ -3,16 +3,25 @@
 //! Two sources know of a later deletion: the newest backup in the same store, and the collection
 //! with the same name or alias in the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use raftvec_api::{CLUSTER_VERSION_4, Describe, Topology, check_cluster_version};
-use raftvec_store::{ShardMetadata, has_tenant_been_emptied, list_stored_tenants};
+use futures::{StreamExt, TryStreamExt, stream};
+use raftvec_api::{
+    CLUSTER_VERSION_4, CLUSTER_VERSION_5, CollectionSpec, Describe, ErrorCode, Topology,
+    check_cluster_version,
+};
+use raftvec_client::Session;
+use raftvec_store::{
+    ShardMetadata, has_tenant_been_emptied, is_erasure_later, is_tenant_marked, list_stored_tenants,
+};
 
-use crate::record::BackupRecord;
+use crate::record::{BackupRecord, find_backup_id};
+use crate::store::has_alternating_clusters;
 use crate::{BackupStore, ClusterConnection};
 
 const MAX_SHOWN_NAME_COUNT: usize = 20;
+const CONCURRENT_READ_COUNT: usize = 8;
 const SKIP_ADVICE: &str = "to restore without that check, pass --revive-all-tenants";
 
 /// What a restore does with the tenants that have been deleted or emptied since its backup. It fails
@@ -37,6 +46,9 @@ pub(crate) struct SelectedBackup<'a> {
     pub shards: &'a [ShardMetadata],
 }
 
+/// By name: whether the tenant's requests are refused until it is created again.
+pub(crate) type DeletedTenants = BTreeMap<String, bool>;
+
 impl DeletedTenantOptions {
     /// Returns the tenants that the restore must delete.
     pub(crate) async fn select_omitted_tenants(
@@ -45,10 +57,10 @@ impl DeletedTenantOptions {
         store: &BackupStore,
         backup: SelectedBackup<'_>,
         topology: &Topology,
-    ) -> Result<Vec<String>> {
+    ) -> Result<DeletedTenants> {
         let spec = backup.record.decode_spec()?;
         if self.revive_all_tenants || !spec.multi_tenant {
-            return Ok(Vec::new());
+            return Ok(DeletedTenants::new());
         }
         let mut names = list_stored_tenants(backup.shards);
         for name in &self.revived_tenants {
@@ -59,34 +71,33 @@ impl DeletedTenantOptions {
             );
         }
         names.retain(|name| !self.revived_tenants.iter().any(|revived| revived == name));
-        let mut kept_names = names.clone();
-        (remove_by_newest_backup(&mut kept_names, store, &backup).await).with_context(|| {
+        let mut deleted = (find_in_later_backups(&names, store, &spec, &backup).await).with_context(|| {
             format!("cannot read the newest backup, to find the tenants that have been deleted; {SKIP_ADVICE}")
         })?;
-        let live_name = topology.aliases.get(&spec.name).unwrap_or(&spec.name);
-        let mut specs = topology.collections.iter().flat_map(|known| &known.spec);
-        if !kept_names.is_empty() && specs.any(|known| known.name == *live_name) {
-            (remove_by_collection(&mut kept_names, connection, live_name).await).with_context(
-                || {
+        if let Some(live) = topology
+            .resolve_collection(&spec.name)
+            .filter(|_| !names.is_empty())
+        {
+            let session =
+                (connection.client).open_session(&live.spec.clone().unwrap_or_default().name);
+            (update_from_collection(&mut deleted, &names, &session, &spec, &backup).await)
+                .with_context(|| {
                     format!(
                         "cannot ask collection {:?} which tenants have been deleted; {SKIP_ADVICE}",
                         spec.name
                     )
-                },
-            )?;
+                })?;
         }
-        let deleted_names =
-            Vec::from_iter(names.difference(&kept_names).map(|&name| name.to_owned()));
-        if !deleted_names.is_empty() {
+        if !deleted.is_empty() {
             ensure!(
                 self.omit_deleted_tenants,
                 "according to the newest backup or to the collection named {:?}, {} tenants have been \
                  deleted or emptied since backup {}, starting with {:?}; pass --revive-tenant NAME for \
                  each that should return and --omit-deleted-tenants for the others, or --revive-all-tenants",
                 spec.name,
-                deleted_names.len(),
+                deleted.len(),
                 backup.name,
-                &deleted_names[..deleted_names.len().min(MAX_SHOWN_NAME_COUNT)]
+                Vec::from_iter(deleted.keys().take(MAX_SHOWN_NAME_COUNT))
             );
             check_cluster_version(
                 "--omit-deleted-tenants",
@@ -94,49 +105,98 @@ impl DeletedTenantOptions {
                 topology.get_cluster_version(),
             )?;
         }
-        Ok(deleted_names)
+        let is_explicit = backup.shards.iter().all(|shard| shard.has_explicit_tenants);
+        let can_mark = topology.get_cluster_version() >= CLUSTER_VERSION_5;
+        for is_marked in deleted.values_mut() {
+            *is_marked = can_mark && (*is_marked || is_explicit);
+        }
+        Ok(deleted)
     }
 }
 
-async fn remove_by_newest_backup(
-    names: &mut BTreeSet<&str>,
+/// Reads the newest intact backup after `backup`, and the renamed ones that may be later still.
+async fn read_later_records(
     store: &BackupStore,
     backup: &SelectedBackup<'_>,
-) -> Result<()> {
-    for id in store.list_backup_ids().await?.iter().rev() {
-        if crate::record::find_backup_id(backup.name) >= Some(id) {
+) -> Result<Vec<BackupRecord>> {
+    let is_shared = backup.record.get_cluster_id().is_some()
+        && has_alternating_clusters(store.list_cluster_ids().await?);
+    let mut records = Vec::new();
+    for (_, name) in store.list_dated_names().await?.iter().rev() {
+        if find_backup_id(backup.name) >= find_backup_id(name) {
             break;
         }
-        let Some(record) = store.read_intact_record(id).await? else {
-            continue;
-        };
-        let is_same_collection = record.collection_uuid == backup.record.collection_uuid;
-        if is_same_collection && backup.record.covers_record(&record) {
+        let record = store.read_intact_record(name).await?;
+        records
+            .extend(record.filter(|record| !is_shared || record.has_same_cluster(backup.record)));
+        if !records.is_empty() {
             break;
         }
-        let shards = store.load_metadata(&record.manifests).await?;
-        let later_names = list_stored_tenants(&shards);
-        names.retain(|name| {
-            later_names.contains(name)
-                && !(is_same_collection && has_tenant_been_emptied(name, backup.shards, &shards))
-        });
-        break;
     }
-    Ok(())
+    let mut names = store.list_record_names().await?;
+    names.retain(|name| find_backup_id(name).is_none());
+    let undated_records = store.read_renamed_records(&names).await?.into_iter();
+    records.extend(
+        (undated_records.map(|(_, record)| record))
+            .filter(|record| record.covers_record(backup.record)),
+    );
+    records.retain(|record| !backup.record.covers_record(record));
+    Ok(records)
 }
 
-async fn remove_by_collection(
-    names: &mut BTreeSet<&str>,
-    connection: &ClusterConnection,
-    collection: &str,
+async fn find_in_later_backups(
+    names: &BTreeSet<&str>,
+    store: &BackupStore,
+    spec: &CollectionSpec,
+    backup: &SelectedBackup<'_>,
+) -> Result<DeletedTenants> {
+    let mut deleted = DeletedTenants::new();
+    for record in read_later_records(store, backup).await? {
+        let is_same_collection = record.collection_uuid == backup.record.collection_uuid;
+        let shards = store.load_metadata(&record.manifests).await?;
+        let later_names = list_stored_tenants(&shards);
+        for &name in names {
+            if !later_names.contains(name)
+                || has_tenant_been_emptied(name, spec, backup.shards, &shards, is_same_collection)
+            {
+                (deleted.entry(name.into())).or_insert_with(|| is_tenant_marked(name, &shards));
+            }
+        }
+    }
+    Ok(deleted)
+}
+
+async fn update_from_collection(
+    deleted: &mut DeletedTenants,
+    names: &BTreeSet<&str>,
+    session: &Session,
+    spec: &CollectionSpec,
+    backup: &SelectedBackup<'_>,
 ) -> Result<()> {
-    let session = connection.client.open_session(collection);
     let tenants = session
         .describe(Describe { list_tenants: true })
         .await?
         .tenants;
-    let tenants = tenants.iter().filter(|tenant| tenant.item_count > 0);
-    let current_names = BTreeSet::from_iter(tenants.map(|tenant| &*tenant.name));
-    names.retain(|name| current_names.contains(name));
+    let mut absent_names = names.clone();
+    for tenant in tenants {
+        let erasure = tenant.erasures.unwrap_or_default().into_last();
+        if absent_names.remove(&*tenant.name)
+            && (deleted.contains_key(&tenant.name)
+                || tenant.item_count == 0
+                || is_erasure_later(&erasure, spec, backup.shards))
+        {
+            deleted.insert(tenant.name, false);
+        }
+    }
+    // The list omits both a marked tenant and one that this collection has never had.
+    let check_mark = async |name| match session.with_tenant(name).count(None).await {
+        Err(error) if error.code() == ErrorCode::NotFound => Ok((name, true)),
+        result => result.map(|_| (name, false)),
+    };
+    let marks = stream::iter(absent_names).map(&check_mark);
+    let marks: Vec<(&str, bool)> = marks.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+    for (name, is_marked) in marks {
+        *deleted.entry(name.into()).or_default() |= is_marked;
+    }
     Ok(())
 }

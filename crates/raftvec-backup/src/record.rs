@@ -97,14 +97,7 @@ impl BackupRecord {
     }
 
     pub fn list_files(&self) -> HashSet<ShardFile> {
-        let shards = (0..).zip(&self.manifests);
-        let files = shards.flat_map(|(shard_index, manifest)| {
-            (manifest.contents.files.iter()).map(move |entry| ShardFile {
-                shard_index,
-                file: entry.file,
-            })
-        });
-        files.collect()
+        list_shard_files(self.manifests.iter())
     }
 
     /// Returns whether this backup has applied every log entry that `other` has.
@@ -134,6 +127,19 @@ impl fmt::Display for ShardFile {
             format_data_file_name(self.file)
         )
     }
+}
+
+/// `manifests` are in shard index order.
+pub(crate) fn list_shard_files<'a>(
+    manifests: impl Iterator<Item = &'a Manifest>,
+) -> HashSet<ShardFile> {
+    let files = (0..).zip(manifests).flat_map(|(shard_index, manifest)| {
+        (manifest.contents.files.iter()).map(move |entry| ShardFile {
+            shard_index,
+            file: entry.file,
+        })
+    });
+    files.collect()
 }
 
 pub(crate) fn format_record_name(id: &str) -> String {

@@ -16,9 +16,9 @@ use raftvec_api::{
     check_cluster_version,
 };
 use raftvec_snapshot::{FileRef, Manifest, SnapshotFile};
-use raftvec_store::{ShardMetadata, plan_repairs};
+use raftvec_store::{ShardMetadata, plan_deletion_marks, plan_repairs};
 
-use crate::deleted_tenants::{DeletedTenantOptions, SelectedBackup};
+use crate::deleted_tenants::{DeletedTenantOptions, DeletedTenants, SelectedBackup};
 use crate::messages::{encode_file_id, encode_snapshot};
 use crate::record::{BackupRecord, is_backup_id};
 use crate::replica::{Damage, RemoteReplica};
@@ -163,16 +163,22 @@ async fn restore_record(
     let shard_bytes = (metadata.iter().zip(&record.manifests))
         .map(|(shard, manifest)| shard.estimate_resident_bytes(manifest))
         .collect();
+    let shard_disk_bytes = (record.manifests.iter().map(Manifest::get_total_bytes)).collect();
     let backup = SelectedBackup {
         name: &backup_id,
         record: &record,
         shards: &metadata,
     };
-    let omitted_tenants = (options
+    let deleted_tenants = (options
         .deleted_tenants
         .select_omitted_tenants(connection, store, backup, topology))
     .await?;
-    let mut repairs = plan_repairs(&source, metadata, record.is_point_in_time());
+    let omitted_tenants = Vec::from_iter(deleted_tenants.keys().cloned());
+    let mut repairs = plan_repairs(&source, metadata.clone(), record.is_point_in_time());
+    for (name, _) in deleted_tenants.iter().filter(|&(_, &is_marked)| is_marked) {
+        plan_deletion_marks(name, &source, &metadata, &mut repairs);
+    }
+    drop(metadata);
     for repair in &mut repairs {
         repair.deleted_tenants.clone_from(&omitted_tenants);
     }
@@ -181,7 +187,7 @@ async fn restore_record(
         replication_factor: options
             .replication_factor
             .unwrap_or(source.replication_factor),
-        backup_id: name_restore(record.qualify_name(&backup_id), &omitted_tenants),
+        backup_id: name_restore(record.qualify_name(&backup_id), &deleted_tenants),
         added_shard_count: (record.manifests.len() as u32).saturating_sub(source.shard_count),
         ..source
     };
@@ -199,6 +205,7 @@ async fn restore_record(
             connection,
             collection,
             shard_bytes,
+            shard_disk_bytes,
         },
         skipped_file_count: AtomicU64::new(0),
     };
@@ -215,12 +222,14 @@ async fn restore_record(
     })
 }
 
-/// A restore resumes only one with the same name, so that all shards omit the same tenants.
-fn name_restore(backup_name: String, omitted_tenants: &[String]) -> String {
+/// A restore resumes only one with the same name, so that all shards omit and mark the same tenants.
+fn name_restore(backup_name: String, omitted_tenants: &DeletedTenants) -> String {
     if omitted_tenants.is_empty() {
         return backup_name;
     }
-    let hash = FileRef::compute(&[omitted_tenants.join("\n").as_bytes()]).hash as u64;
+    let lines = (omitted_tenants.iter())
+        .map(|(name, &is_marked)| [name.as_str(), if is_marked { "\0" } else { "" }].concat());
+    let hash = FileRef::compute(&[Vec::from_iter(lines).join("\n").as_bytes()]).hash as u64;
     format!(
         "{backup_name} without {} tenants ({hash:016x})",
         omitted_tenants.len()

@@ -1,4 +1,4 @@
-//! Reserves the memory of a restore on every node that will load it.
+//! Reserves the memory of a restore on every node that will load it, which also checks its disk space.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,8 @@ pub(crate) struct RestoreMemory<'a> {
     pub collection: &'a Collection,
     /// The memory of one replica of each shard of `collection`.
     pub shard_bytes: Vec<u64>,
+    /// The size of each shard's files.
+    pub shard_disk_bytes: Vec<u64>,
 }
 
 impl RestoreMemory<'_> {
@@ -83,7 +85,11 @@ impl RestoreMemory<'_> {
         let node = self.connection.find_node(node_id).await?;
         let request = RestoreMemoryRequest {
             collection_uuid: self.collection.uuid.clone(),
-            shard_bytes: shard_bytes.into_iter().collect(),
+            shard_disk_bytes: (shard_bytes
+                .keys()
+                .map(|&index| (index, self.shard_disk_bytes[index as usize])))
+            .collect(),
+            shard_bytes,
         };
         let result = self.connection.reserve_restore_memory(&node, request).await;
         result.with_context(|| format!("node {:?}", node.name))

@@ -6,9 +6,13 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, Result, anyhow, bail};
 use jiff::Timestamp;
 use raftvec_resources::{Reservation, get_memory_budget};
+use raftvec_snapshot::Manifest;
 
 use crate::BackupStore;
-use crate::record::{BackupRecord, ShardFile, format_record_name, parse_backup_id};
+use crate::record::{
+    BackupRecord, ShardFile, format_record_name, list_shard_files, parse_backup_id,
+};
+use crate::storage::Storage;
 
 /// The keys of one `DeleteObjects` request.
 pub(crate) const REMOVAL_BATCH_SIZE: usize = 1_000;
@@ -78,6 +82,18 @@ impl BackupStore {
             self.storage.remove_records(names).await?;
         }
         Ok(spared_ids)
+    }
+
+    /// Frees the space of a directory's files that neither a record nor `manifests` lists. Otherwise the
+    /// files of an interrupted run could keep every later one from completing.
+    pub(crate) async fn remove_abandoned_files(&self, manifests: impl Iterator<Item = &Manifest>) {
+        // A damaged record prevents this, and the removal after the backup reports it.
+        if let Storage::Directory(directory) = &self.storage
+            && let Ok(mut used_files) = FileIndex::default().list_used_files(self, &[]).await
+        {
+            used_files.extend(list_shard_files(manifests));
+            _ = directory.remove_unused_files(&used_files);
+        }
     }
 
     /// `spared_ids` is the result of [`Self::remove_records`]. Returns false if an unfinished backup

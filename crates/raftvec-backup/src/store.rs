@@ -271,14 +271,11 @@ impl BackupStore {
             );
         }
         if let Some(newest_cluster_id) = newest_record.get_cluster_id() {
-            let mut cluster_ids = self.list_cluster_ids().await?;
+            let cluster_ids = self.list_cluster_ids().await?;
             let is_foreign =
                 newest_cluster_id != cluster_id && cluster_ids.iter().any(|id| id == cluster_id);
-            // A cluster that has replaced another has only later backups.
-            cluster_ids.dedup();
             ensure!(
-                !is_foreign
-                    && HashSet::<&String>::from_iter(&cluster_ids).len() == cluster_ids.len(),
+                !is_foreign && !has_alternating_clusters(cluster_ids),
                 "several clusters add backups to {}, and the newest, {newest_name}, is of cluster \
                  {newest_cluster_id}; select one with --backup-id",
                 self.storage
@@ -288,7 +285,7 @@ impl BackupStore {
     }
 
     /// Lists the cluster of each backup that names one, oldest first.
-    async fn list_cluster_ids(&self) -> Result<Vec<String>> {
+    pub(crate) async fn list_cluster_ids(&self) -> Result<Vec<String>> {
         let mut cluster_ids = Vec::new();
         for (_, name) in self.list_dated_names().await? {
             let record = self.read_intact_record(&name).await?;
@@ -296,4 +293,11 @@ impl BackupStore {
         }
         Ok(cluster_ids)
     }
+}
+
+/// Takes the result of [`BackupStore::list_cluster_ids`]. A cluster that has replaced another has only
+/// later backups.
+pub(crate) fn has_alternating_clusters(mut cluster_ids: Vec<String>) -> bool {
+    cluster_ids.dedup();
+    HashSet::<&String>::from_iter(&cluster_ids).len() < cluster_ids.len()
 }

@@ -12,11 +12,13 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use raftvec_api::sharding::get_item_shard;
 use raftvec_api::{
-    CLUSTER_VERSION_4, CollectionSpec, Describe, GenerationStatus, Item, ItemId, Projection,
+    CLUSTER_VERSION_5, CollectionSpec, Describe, GenerationStatus, Item, ItemId, Projection,
     Scroll, SparseVector, UpsertMode,
 };
 use raftvec_client::{Client, Session};
+use tokio::sync::OnceCell;
 
 use crate::batch::{WriteMode, write_rows};
 use crate::export::read_tenant_pages;
@@ -86,12 +88,21 @@ pub async fn restore_items(
     options: &ItemRestoreOptions,
     progress: &ProgressBar,
 ) -> Result<ItemRestoreReport> {
+    let topology = client.refresh_topology().await?;
+    let find_spec = |name: &str| {
+        (topology
+            .resolve_collection(name)
+            .and_then(|known| known.spec.as_ref()))
+        .with_context(|| format!("collection {name:?} does not exist"))
+    };
+    let (source_spec, target_spec) = (find_spec(&options.from)?, find_spec(collection)?);
     ensure!(
-        options.from != collection,
-        "--from is {collection:?}, the collection to change; restore the backup under another name"
+        source_spec.name != target_spec.name,
+        "--from is {:?}, the collection to change; restore the backup under another name",
+        options.from
     );
     let tenant = options.tenant.clone().unwrap_or_default();
-    let [source, target] = [&options.from, collection].map(|name| {
+    let [source, target] = [&source_spec.name, &target_spec.name].map(|name| {
         let client = client.without_payload_key_check();
         let session = client.open_session(name).with_timeout(REQUEST_TIMEOUT);
         session.with_tenant(&tenant)
@@ -105,13 +116,6 @@ pub async fn restore_items(
     progress.set_length(item_count);
     let generations = target.describe(Describe::default()).await?.generations;
     let source_generations = source.describe(Describe::default()).await?.generations;
-    let topology = client.refresh_topology().await?;
-    let can_mark = topology.get_cluster_version() >= CLUSTER_VERSION_4;
-    let find_spec = |name: &str| {
-        let mut specs = topology.collections.iter().flat_map(|known| &known.spec);
-        (specs.find(|spec| spec.name == name))
-            .with_context(|| format!("collection {name:?} does not exist"))
-    };
     let selection = options.only.as_deref().map(|path| {
         ItemSelection::read(path, &tenant, options).with_context(|| format!("--only {path:?}"))
     });
@@ -119,10 +123,14 @@ pub async fn restore_items(
         source,
         generation_names: map_generation_names(&source_generations, &generations)?,
         target,
-        source_spec: find_spec(&options.from)?,
-        target_spec: find_spec(collection)?,
+        source_spec,
+        target_spec,
         selection: selection.transpose()?,
-        new_marker_id: can_mark.then(|| rand::random_range(1..MARKER_ID_LIMIT)),
+        new_marker_id: rand::random_range(1..MARKER_ID_LIMIT),
+        marker_creation: OnceCell::new(),
+        cluster_version: topology.get_cluster_version(),
+        shard_count: (topology.resolve_collection(collection))
+            .map_or(1, |known| known.shards.len() as u32),
         tenant,
         options,
         progress,
@@ -176,7 +184,11 @@ struct ItemRestore<'a> {
     generation_names: HashMap<String, String>,
     selection: Option<ItemSelection>,
     /// The marker of the deleted items in `options.list`.
-    new_marker_id: Option<u64>,
+    new_marker_id: u64,
+    marker_creation: OnceCell<u64>,
+    cluster_version: u32,
+    /// Of the target.
+    shard_count: u32,
     options: &'a ItemRestoreOptions,
     progress: &'a ProgressBar,
 }
@@ -229,28 +241,44 @@ impl ItemRestore<'_> {
 
     /// Marks the ids of the deleted items among `rows`, and appends all of `rows` to `list`.
     async fn list_rows(&self, rows: &[Row], list: &mut OutputFile) -> Result<()> {
-        let mut marked_rows = Vec::new();
         for row in rows {
-            let marker_id = self.new_marker_id.filter(|_| is_deleted(row));
+            let marker_id = if is_deleted(row) {
+                self.new_marker_id
+            } else {
+                0
+            };
             let item = Item {
                 vectors: Vec::new(),
                 sparse_vectors: Vec::new(),
                 ..row.item.clone()
             };
-            let line = format_marked_row(&self.tenant, &item, marker_id.unwrap_or(0))?;
+            let line = format_marked_row(&self.tenant, &item, marker_id)?;
             list.writer.write_all(&line)?;
-            marked_rows.extend(marker_id.map(|version| Row {
-                item: Item {
-                    id: item.id,
-                    version,
-                    ..Item::default()
-                },
-                tenant: self.tenant.clone(),
-                ..*row
-            }));
         }
-        self.store_rows(marked_rows, UpsertMode::MarkAbsent).await?;
-        Ok(())
+        let deleted_rows = rows.iter().filter(|row| is_deleted(row));
+        let ids = Vec::from_iter(deleted_rows.flat_map(|row| row.item.id.clone()));
+        if ids.is_empty() || self.cluster_version < CLUSTER_VERSION_5 {
+            return self.mark_ids(ids, UpsertMode::MarkAbsent).await.map(drop);
+        }
+        // A marker that a later page created again would lack the ids of the earlier ones.
+        let create_marker =
+            || self.mark_ids(list_covering_ids(self.shard_count), UpsertMode::MarkAbsent);
+        self.marker_creation.get_or_try_init(create_marker).await?;
+        self.mark_ids(ids, UpsertMode::ExtendMarker).await.map(drop)
+    }
+
+    async fn mark_ids(&self, ids: Vec<ItemId>, mode: UpsertMode) -> Result<u64> {
+        let rows = ids.into_iter().map(|id| Row {
+            position: Position::default(),
+            tenant: self.tenant.clone(),
+            marker_id: 0,
+            item: Item {
+                id: Some(id),
+                version: self.new_marker_id,
+                ..Item::default()
+            },
+        });
+        self.store_rows(rows.collect(), mode).await
     }
 
     async fn undelete_rows(
@@ -330,6 +358,20 @@ impl ItemRestore<'_> {
             .try_fold(0, async |total, (_, stored_count)| Ok(total + stored_count))
             .await
     }
+}
+
+/// Returns ids that reach every shard of any layout of up to `shard_count` shards.
+fn list_covering_ids(shard_count: u32) -> Vec<ItemId> {
+    let (shard_indexes, mut id_count) = (Vec::from_iter(0..shard_count), 0_u64);
+    for length in 1..=shard_indexes.len() {
+        let (mut reached_indexes, mut number) = (BTreeSet::new(), 0);
+        while reached_indexes.len() < length {
+            reached_indexes.insert(get_item_shard(&number.into(), &shard_indexes[..length]));
+            number += 1;
+        }
+        id_count = id_count.max(number);
+    }
+    (0..id_count).map(ItemId::from).collect()
 }
 
 fn is_deleted(row: &Row) -> bool {

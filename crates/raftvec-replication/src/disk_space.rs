@@ -48,6 +48,10 @@ impl DiskSpace {
         self.available_bytes.load(Ordering::Relaxed)
     }
 
+    pub fn get_unreserved_bytes(&self) -> u64 {
+        (self.get_available_bytes()).saturating_sub(self.host.config.disk_reserve_bytes)
+    }
+
     fn is_below(&self, required_bytes: u64) -> bool {
         self.get_available_bytes() < required_bytes || self.host.log_store.is_disk_full()
     }

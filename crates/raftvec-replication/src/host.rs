@@ -280,6 +280,11 @@ impl ReplicaHost {
         self.services.disk_space.get_available_bytes()
     }
 
+    /// Returns the free space of this node's disk beyond the reserve.
+    pub fn get_unreserved_disk_bytes(&self) -> u64 {
+        self.services.disk_space.get_unreserved_bytes()
+    }
+
     /// Returns whether this node's free space is below the reserve.
     pub fn is_disk_full(&self) -> bool {
         self.services.disk_space.is_full()

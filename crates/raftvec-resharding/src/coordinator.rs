@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use raftvec_api::move_step::Kind;
 use raftvec_api::{
     Cutover, Description, Error, MoveStep, PartitionState, Result, ShardPositions, ShardSchema,
-    TenantLayout, TenantMove, TenantMoveState, advance_positions,
+    TenantErasures, TenantLayout, TenantMove, TenantMoveState, advance_positions,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 use serde::Serialize;
@@ -277,6 +277,8 @@ impl Coordinator {
             max_item_version: max_item_version.unwrap_or(0),
             active_generations: names.filter(is_active).cloned().collect(),
             is_deleted: sources.clone().all(|state| state.is_deleted),
+            erasure: TenantErasures::merge_shards(sources.map(|state| state.erasures.as_ref()))
+                .into_last(),
         }
     }
 }

@@ -121,6 +121,7 @@ impl View {
                 item_count: tenant.item_count,
                 generations: self.describe_generations(tenant),
                 is_deleted,
+                erasures: (tenant.extension.erasures).to_message(self.config.shard_index),
             })?);
         }
         Ok(statuses)

@@ -12,6 +12,7 @@ mod config;
 mod deduplication;
 mod describe;
 mod edit_log;
+mod erasures;
 mod exact_ranking;
 mod export;
 mod filter;
@@ -41,8 +42,8 @@ mod worker;
 mod write_plan;
 
 pub use backup_restore::{
-    Adoption, ShardMetadata, adopt_snapshot, has_tenant_been_emptied, list_stored_tenants,
-    plan_repairs,
+    Adoption, ShardMetadata, adopt_snapshot, has_tenant_been_emptied, is_erasure_later,
+    is_tenant_marked, list_stored_tenants, plan_deletion_marks, plan_repairs,
 };
 pub use config::ShardConfig;
 pub use raftvec_index::set_default_graph_threshold;

@@ -64,6 +64,7 @@ pub(crate) struct TenantExtension {
     /// See [`raftvec_api::Description::tenant_incarnation`]. It is 0 before cluster version 5.
     pub incarnation: u32,
     pub bulk_write: Option<BulkWrite>,
+    pub erasures: crate::erasures::Erasures,
 }
 
 impl Tenant {

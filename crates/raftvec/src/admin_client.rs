@@ -152,17 +152,9 @@ fn parse_url(text: &str) -> anyhow::Result<Url> {
     Ok(text.parse()?)
 }
 
-/// Returns the collection called `name`.
+/// Returns the collection that has `name`, or that alias.
 pub async fn find_collection(client: &Client, name: &str) -> anyhow::Result<Collection> {
     let topology = client.refresh_topology().await?;
-    let mut collections = topology.collections.iter();
-    collections
-        .find(|collection| {
-            collection
-                .spec
-                .as_ref()
-                .is_some_and(|spec| spec.name == name)
-        })
-        .cloned()
+    (topology.resolve_collection(name).cloned())
         .with_context(|| format!("collection {name:?} does not exist"))
 }

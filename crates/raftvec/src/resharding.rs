@@ -143,13 +143,10 @@ async fn format_status(client: &AdminClient, collection: &str) -> Result<String>
         .describe(Describe { list_tenants: true })
         .await?;
     let topology = client.get_topology().await?;
-    let mut specs = topology
-        .collections
-        .iter()
-        .filter_map(|known| known.spec.as_ref());
-    let spec = specs
-        .find(|spec| spec.name == collection)
-        .context("the collection was deleted")?;
+    let spec = (topology
+        .resolve_collection(collection)
+        .and_then(|known| known.spec.as_ref()))
+    .context("the collection was deleted")?;
     let header = ["TENANT", "ITEMS", "SHARDS", "LATEST MOVE"];
     let rows = description
         .list_tenant_layouts(spec)

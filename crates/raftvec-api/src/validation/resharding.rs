@@ -47,6 +47,13 @@ impl Operation {
                     cluster_version,
                 )
             }
+            Self::ConditionalUpsert(upsert) if upsert.mode() == UpsertMode::ExtendMarker => {
+                check_cluster_version(
+                    upsert.mode().as_str_name(),
+                    crate::CLUSTER_VERSION_5,
+                    cluster_version,
+                )
+            }
             Self::Backfill(backfill)
                 if (backfill.vectors.iter()).any(|entry| !entry.embedded_fields.is_empty()) =>
             {

@@ -297,7 +297,9 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
             .iter()
             .map(|part| (part.item_count, &part.generations[..]));
         let (item_count, generations) = merge_coverage(&Vec::from_iter(coverage));
+        let erasures = tenant_parts.iter().map(|part| part.erasures.as_ref());
         TenantStatus {
+            erasures: raftvec_api::TenantErasures::merge_shards(erasures).omit_if_empty(),
             name: name.to_owned(),
             item_count,
             generations,

@@ -85,6 +85,11 @@ impl<S: ShardMachine> ClusterNode<S> {
         )
     }
 
+    /// Returns the disk space that a restore may take on this node.
+    pub fn get_unreserved_disk_bytes(&self) -> u64 {
+        (self.get_member()).map_or(0, |member| member.host.get_unreserved_disk_bytes())
+    }
+
     /// Replaces the `backups` of this node's status.
     pub fn report_backups(&self, backups: Vec<ContinuousBackup>) {
         *self.shared.backups.lock() = backups;

@@ -11,27 +11,33 @@ use raftvec_api::{
 use raftvec_backup::messages::encode_snapshot;
 use raftvec_replication::{ReadConsistency, SnapshotReservation};
 use raftvec_snapshot::{Repository, Snapshot};
+use tokio::time::{Instant, sleep};
 use tonic::{Status, Streaming};
 
-use crate::ShardReplica;
+use crate::{ClusterNode, ShardReplica};
 
 /// Time that a replica gets to apply the acknowledged writes before another one is tried.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A reservation prevents other saves, so a caller that sends no request loses it. The limit covers
 /// the caller's wait for the saves in progress on other shards.
 const RESERVATION_TIMEOUT: Duration = Duration::from_mins(15);
+/// A save can take minutes, so it is given up only while the node's disk is stalled for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct BackupCapture {
+    cluster: ClusterNode,
     shard: Arc<ShardReplica>,
     reservation: SnapshotReservation,
 }
 
 impl BackupCapture {
     /// Waits for the replica's save in progress.
-    pub async fn reserve(shard: Arc<ShardReplica>) -> Result<Self> {
-        let reservation = shard.replica.reserve_snapshot().await;
+    pub async fn reserve(cluster: ClusterNode, shard: Arc<ShardReplica>) -> Result<Self> {
+        let reservation = wait_for_disk(&cluster, shard.replica.reserve_snapshot()).await?;
         Ok(Self {
             reservation: reservation.map_err(create_unavailable_error)?,
+            cluster,
             shard,
         })
     }
@@ -102,7 +108,7 @@ impl BackupCapture {
     /// Saves the last capture. The stream has its manifest, never ends, and pins its files.
     async fn save(mut self) -> Result<BoxStream<'static, ShardSnapshot>> {
         let repository = get_repository(&self.shard)?;
-        let log_index = self.reservation.save_capture().await;
+        let log_index = wait_for_disk(&self.cluster, self.reservation.save_capture()).await?;
         let log_index = log_index.map_err(create_unavailable_error)?;
         let is_saved = |snapshot: &Snapshot| snapshot.manifest().last_applied_index == log_index;
         let snapshot = repository.get_newest_snapshot().filter(is_saved);
@@ -115,6 +121,24 @@ impl BackupCapture {
         let message = encode_snapshot(&self.shard.collection.uuid, &manifest);
         let pin = stream::pending().inspect(move |_| _ = snapshot.manifest());
         Ok(stream::iter([message]).chain(pin).boxed())
+    }
+}
+
+/// Fails if the disk hangs during `operation`, so that the backup tries another replica.
+async fn wait_for_disk<T>(cluster: &ClusterNode, operation: impl Future<Output = T>) -> Result<T> {
+    let wait_for_stall = async {
+        let mut deadline = Instant::now() + STALL_TIMEOUT;
+        while Instant::now() < deadline {
+            sleep(STALL_POLL_INTERVAL).await;
+            if !cluster.is_disk_stalled() {
+                deadline = Instant::now() + STALL_TIMEOUT;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        output = operation => Ok(output),
+        () = wait_for_stall => Err(Error::unavailable(format!("the node's disk has been stalled for {STALL_TIMEOUT:?}"))),
     }
 }
 

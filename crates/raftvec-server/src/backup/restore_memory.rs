@@ -1,12 +1,48 @@
-//! Reserves the memory for all of a node's shards of a restore, or refuses the restore.
+//! Checks the disk space and reserves the memory for all of a node's shards of a restore, or refuses the restore.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftvec_api::{Error, ErrorCode, Result};
 use raftvec_resources::get_memory_budget;
 
-use crate::ShardReplica;
 use crate::shard_machine::restore_reservation::is_loaded;
+use crate::{ClusterNode, ShardReplica};
+
+/// Refuses the restore if the files that `shards` lack would take the disk's reserve, which the catalog
+/// needs to delete the collection. `disk_bytes` has the size of all files, by shard index.
+pub fn check_restore_disk_space(
+    cluster: &ClusterNode,
+    shards: &[(Arc<ShardReplica>, u64)],
+    disk_bytes: &BTreeMap<u32, u64>,
+) -> Result<()> {
+    let count_missing_bytes = |(shard, _): &(Arc<ShardReplica>, u64)| {
+        let total_bytes = disk_bytes
+            .get(&shard.shard_index)
+            .filter(|_| !is_loaded(&shard.machine.shard))?;
+        Some(total_bytes.saturating_sub(count_received_bytes(shard).unwrap_or(0)))
+    };
+    let required_bytes =
+        (shards.iter().filter_map(count_missing_bytes)).fold(0, u64::saturating_add);
+    let available_bytes = cluster.get_unreserved_disk_bytes();
+    if required_bytes <= available_bytes {
+        return Ok(());
+    }
+    let message = format!(
+        "the restore needs {} MiB on the node's disk, and {} MiB are available; free or add disk space",
+        required_bytes.div_ceil(1 << 20),
+        available_bytes >> 20
+    );
+    Err(Error::new(ErrorCode::DiskFull, message))
+}
+
+fn count_received_bytes(shard: &ShardReplica) -> Option<u64> {
+    let repository = shard.replica.get_repository()?;
+    let snapshot = (repository.get_download()).or_else(|| repository.get_newest_snapshot())?;
+    let mut files = snapshot.manifest().list_distinct_files();
+    files.retain(|entry| repository.has_file(&entry.file));
+    Some(files.iter().map(|entry| entry.file.length).sum())
+}
 
 /// Reserves the byte count of each of `shards` that is neither reserved nor loaded, or nothing. If they
 /// fit only without `cached_vector_bytes`, it requests an eviction and fails with `OVERLOADED`.

@@ -34,7 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backup::bucket_transfers::BucketTransfers;
 use crate::backup::capture::{BackupCapture, get_repository};
-use crate::backup::restore_memory::reserve_restore_memory;
+use crate::backup::restore_memory::{check_restore_disk_space, reserve_restore_memory};
 use crate::ingress::admission::{BodyReservation, Protocol, add_admission_layer};
 use crate::ingress::scheduling_layer::add_element_layer;
 use crate::ingress::stream_admission::{receive_message, reserve_file_stream};
@@ -122,7 +122,7 @@ impl Backup for BackupService {
         let mut requests = request.into_inner();
         let header = receive_message(&mut requests).await?.unwrap_or_default();
         let shard = self.find_serving_shard(require_field("route", header.route.as_ref())?)?;
-        let capture = BackupCapture::reserve(shard).await?;
+        let capture = BackupCapture::reserve(self.cluster.clone(), shard).await?;
         Ok(capture.answer_requests(requests).into())
     }
 
@@ -173,6 +173,7 @@ impl Backup for BackupService {
         let RestoreMemoryRequest {
             collection_uuid,
             shard_bytes,
+            shard_disk_bytes,
         } = request.into_inner();
         if shard_bytes.is_empty() {
             for shard in self.cluster.list_replicas() {
@@ -188,6 +189,7 @@ impl Backup for BackupService {
                 .get_restore_target(&collection_uuid, shard_index)?;
             shards.extend(shard.map(|shard| (shard, byte_count)));
         }
+        check_restore_disk_space(&self.cluster, &shards, &shard_disk_bytes)?;
         let cached_vector_bytes = (self.cluster.list_replicas().iter())
             .map(|shard| shard.machine.shard.get_cached_vector_bytes() as u64)
             .sum();

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use raftvec_api::{Error, Item, Result, Target};
+use raftvec_api::{ConditionalUpsert, Error, Item, Result, Target, UpsertMode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::State;
@@ -68,8 +68,13 @@ fn get_marker_id(items: &[Item]) -> Result<u64> {
 }
 
 impl State {
-    /// Adds the absent ids of `items` to their marker, and returns how many those are.
-    pub(super) fn mark_absent_ids(&mut self, target: &Target, items: &[Item]) -> Result<u64> {
+    /// Adds the absent ids of `upsert` to their marker, and returns how many those are.
+    pub(super) fn mark_absent_ids(
+        &mut self,
+        target: &Target,
+        upsert: &ConditionalUpsert,
+    ) -> Result<u64> {
+        let items = &upsert.items;
         let (marker_id, mut id_hashes) = (get_marker_id(items)?, Vec::new());
         self.write_items(&target.tenant, |writer| {
             for item in items {
@@ -85,6 +90,9 @@ impl State {
         let marked_count = id_hashes.len() as u64;
         match markers.iter_mut().find(|marker| is_valid(marker)) {
             Some(marker) => marker.id_hashes.extend(id_hashes),
+            None if upsert.mode() == UpsertMode::ExtendMarker => {
+                return Err(create_invalid_marker_error(marker_id, target));
+            }
             None => markers.push(AbsenceMarker {
                 id: marker_id,
                 layout_version: target.get_layout_version(),

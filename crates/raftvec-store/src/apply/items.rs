@@ -38,7 +38,11 @@ impl State {
             index_removals: &mut self.index_removals,
             prepared_vectors: &mut self.prepared_vectors,
         };
+        let had_items = writer.tenant.item_count > 0;
         let affected_count = operation(&mut writer)?;
+        if had_items && writer.tenant.item_count == 0 {
+            writer.view.record_erasure(&mut writer.tenant);
+        }
         writer.update_sparse_indexes();
         if writer.has_unmarked_id {
             (writer.view.absence_markers).insert(tenant_name.into(), writer.absence_markers);

@@ -252,6 +252,9 @@ impl State {
         {
             (self.view.absence_markers).remove(get_tenant(&request.target));
         }
+        if let (Ok(_), Some(target)) = (&result, &request.target) {
+            self.view.record_requested_erasure(target, operation);
+        }
         result.map_err(|error| self.view.add_dependencies(error, &request.target, scope))
     }
 
@@ -318,7 +321,9 @@ impl State {
                         .write_items(tenant, |writer| {
                             writer.replace_matches(target, filter, upsert, plan)
                         })?,
-                    UpsertMode::MarkAbsent => self.mark_absent_ids(target, &upsert.items)?,
+                    UpsertMode::MarkAbsent | UpsertMode::ExtendMarker => {
+                        self.mark_absent_ids(target, upsert)?
+                    }
                     UpsertMode::InsertMarked => self.write_items(tenant, |writer| {
                         writer.insert_marked_items(target, &upsert.items)
                     })?,

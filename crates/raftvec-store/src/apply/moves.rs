@@ -100,6 +100,7 @@ impl State {
             self.remove_rows(name)?;
             (tenant.id, tenant.item_count) = (staged.id, staged.item_count);
             tenant.coverages.clone_from(&staged.coverages);
+            tenant.extension.erasures.position = 0;
         }
         Ok(tenant)
     }
@@ -111,6 +112,7 @@ impl State {
             coverage.is_active = cutover.active_generations.contains(name);
         }
         tenant.extension.is_deleted = cutover.is_deleted;
+        self.view.inherit_erasure(&mut tenant, cutover);
         tenant.extension.incarnation = 0;
         self.view.tenants.insert(name, tenant);
         Ok(())
@@ -181,6 +183,7 @@ impl View {
                 active_generations.map(|(generation, _)| generation.get_name().to_owned()),
             ),
             is_deleted: tenant.extension.is_deleted,
+            erasures: self.describe_erasures(&tenant),
             positions: self.create_scoped_token(name, Scope::Layout).positions,
             tenant_move: (self.placements.get(name)).and_then(|known| known.tenant_move.clone()),
         }

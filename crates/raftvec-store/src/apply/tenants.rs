@@ -44,7 +44,7 @@ impl View {
     /// Only a creation clears the mark, since an upsert need not reach all the tenant's shards.
     ///
     /// Items that the remainder of a deletion has left were written after the tenant was created again.
-    pub(super) fn mark_tenant_deleted(&mut self, name: &str, prevents_revival: bool) {
+    pub(crate) fn mark_tenant_deleted(&mut self, name: &str, prevents_revival: bool) {
         let has_later_items =
             self.format_version >= CLUSTER_VERSION_3 && self.get_tenant(name).item_count > 0;
         if (self.has_explicit_tenants || prevents_revival) && !has_later_items {

@@ -15,7 +15,10 @@ use raftvec_api::{
 };
 use raftvec_snapshot::{Error, FileHandle, Manifest, Repository, Result, SnapshotContents};
 
-pub use self::deleted_tenants::{has_tenant_been_emptied, list_stored_tenants};
+pub use self::deleted_tenants::{
+    has_tenant_been_emptied, is_erasure_later, is_tenant_marked, list_stored_tenants,
+    plan_deletion_marks,
+};
 pub use self::plan::{ShardMetadata, plan_repairs};
 use self::write_results::adopt_results;
 use crate::apply::{State, decode_entries};
@@ -67,6 +70,9 @@ pub fn adopt_snapshot(
     repair_schema(&mut state.view, &adoption.repair);
     for tenant in &adoption.repair.deleted_tenants {
         state.delete_restored_tenant(tenant);
+    }
+    for (tenant, &holds_items) in &adoption.repair.marked_tenants {
+        state.view.mark_restored_tenant(tenant, holds_items);
     }
     if adoption.keeps_write_ids {
         adopt_results(&mut state.deduplication, &config.collection_uuid, adoption);

@@ -30,7 +30,8 @@ pub struct ShardMetadata {
     pub format_version: u32,
     pub(crate) applied_index: u64,
     pub(crate) override_version_offset: u64,
-    pub(crate) has_explicit_tenants: bool,
+    /// Whether a tenant must be created before its first request.
+    pub has_explicit_tenants: bool,
     pub(crate) generations: Vec<GenerationMetadata>,
     pub(crate) dropped_generations: OrdSet<String>,
     pub(crate) indexed_keys: IndexedKeys,

@@ -223,6 +223,10 @@ pub(super) struct Tenant {
     pub is_deleted: bool,
     #[prost(message, optional, boxed, tag = "8")]
     pub bulk_write: Option<Box<BulkWrite>>,
+    #[prost(uint64, tag = "85")]
+    pub erasure_position: u64,
+    #[prost(btree_map = "uint32, uint64", tag = "86")]
+    pub earlier_erasure: std::collections::BTreeMap<u32, u64>,
     #[prost(uint32, tag = "75")]
     pub incarnation: u32,
 }

@@ -33,6 +33,8 @@ pub(super) fn encode_tenant(name: &str, tenant: Option<&Tenant>) -> messages::Te
             })
         }),
         is_deleted: tenant.extension.is_deleted,
+        erasure_position: tenant.extension.erasures.position,
+        earlier_erasure: tenant.extension.erasures.copy_earlier(),
         incarnation: tenant.extension.incarnation,
         bulk_write: tenant.extension.bulk_write.clone().map(encode_bulk_write),
     }
@@ -59,6 +61,10 @@ pub(super) fn decode_tenant(tenant: messages::Tenant) -> ParseResult<Option<Tena
         }),
         extension: TenantExtension {
             is_deleted: tenant.is_deleted,
+            erasures: crate::erasures::Erasures::new(
+                tenant.erasure_position,
+                tenant.earlier_erasure,
+            ),
             incarnation: tenant.incarnation,
             bulk_write: bulk_write.transpose()?,
         },

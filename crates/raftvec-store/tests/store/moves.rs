@@ -160,7 +160,13 @@ fn tenant_has_items_in_a_backup_at_every_step_of_its_move() {
         let newest = save_metadata(&collection);
         assert_eq!(Vec::from_iter(list_stored_tenants(&newest)), [TENANT]);
         for earlier in &backups {
-            assert!(!has_tenant_been_emptied(TENANT, earlier, &newest));
+            assert!(!has_tenant_been_emptied(
+                TENANT,
+                &create_config(&["a"]).spec,
+                earlier,
+                &newest,
+                true
+            ));
         }
         backups.push(newest);
     }

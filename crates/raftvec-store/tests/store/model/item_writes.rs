@@ -65,7 +65,7 @@ impl ModelTenant {
                 UpsertMode::UpdateAtVersion => {
                     matches.contains(id) && self.items[id].version == item.version
                 }
-                UpsertMode::MarkAbsent | UpsertMode::InsertMarked => {
+                UpsertMode::MarkAbsent | UpsertMode::ExtendMarker | UpsertMode::InsertMarked => {
                     unreachable!("not in the workload")
                 }
             }
