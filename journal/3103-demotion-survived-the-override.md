@@ -17,6 +17,7 @@ new term, which every quorum of the new history needs.
 The first version always waited for the catalog, and `override_names_its_risk_and_lets_the_cluster_replace_the_dead_node` failed: after a power loss it overrides a
 collection before the catalog. An unknown demotion needs a responder that has lost it, so the wait now applies only if one is known to have lost data. Otherwise the
 replica tries once, stores the obligation, and retries while it serves. A disk that was restored across a reboot is therefore covered only once the catalog has a leader.
+A replica that has waited polls again, so that the override keeps the entries of a voter that has returned meanwhile.
 
 The catalog's own group has no epoch. With three voters, the empty disk and the returning replica hold exactly what they would if no override had
 happened, so no message can tell the cases apart. There a replica that has lost data now waits for the demoted voter. With five, every quorum has two

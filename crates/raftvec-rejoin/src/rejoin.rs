@@ -368,6 +368,11 @@ impl<L: Clone + Ord> Rejoin<L> {
         }
     }
 
+    /// Withdraws a [`Step::Start`] on which the caller has not acted. An override stays in effect.
+    pub fn repeat_poll(&mut self) {
+        self.phase = Phase::Polling { wait_reason: None };
+    }
+
     /// Returns whether the disk may be confirmed, given its last synced log id.
     pub fn is_floor_reached(&self, durable_log_id: Option<&L>) -> bool {
         match &self.phase {

@@ -61,8 +61,10 @@ pub(crate) async fn wait_for_rejoin_start(
                         local_state.copy_peer_state(donor, position).await?
                     }
                     Some(WaitReason::ObsoleteVoters(voters)) => {
-                        revoke_unknown_demotions(group, log, &rejoin).await?;
-                        local_state.replace_obsolete_voters(voters).await?
+                        let has_waited = revoke_unknown_demotions(group, log, &rejoin).await?;
+                        if !has_waited {
+                            local_state.replace_obsolete_voters(voters).await?
+                        }
                     }
                     _ => {}
                 }
@@ -73,7 +75,10 @@ pub(crate) async fn wait_for_rejoin_start(
                 should_initialize,
             } => {
                 if rejoin.lock().is_forced() {
-                    revoke_unknown_demotions(group, log, &rejoin).await?;
+                    if revoke_unknown_demotions(group, log, &rejoin).await? {
+                        rejoin.lock().repeat_poll();
+                        continue;
+                    }
                     term = get_override_term(term, group.get_unix_time());
                 } else if config.are_disks_confirmed_not_restored {
                     term = get_statement_term(term, group.get_unix_time());
@@ -100,27 +105,30 @@ pub(crate) async fn wait_for_rejoin_start(
 ///
 /// Such a demotion was committed on a responder that has since lost it. Unless one is known to have
 /// lost data, the group resumes without a catalog leader, and [`Instance::finish_revocation`] retries.
+/// Returns whether it has waited, during which a replica with later entries may have returned.
 async fn revoke_unknown_demotions(
     group: &Group,
     log: &RaftLog,
     rejoin: &SharedRejoin,
-) -> Result<(), Failure> {
+) -> Result<bool, Failure> {
     let local = group.create_report(log);
     if group.get_arbiter().is_none()
         || !group.supports_roles()
         || rejoin.lock().have_all_targets_replied(&local)
         || raftvec_mutation::is_enabled(Mutation::KeepDemotionAfterOverride)
     {
-        return Ok(());
+        return Ok(false);
     }
     group.get_rejoin_record().write_pending_revocation(true)?;
+    let mut has_waited = false;
     while !group.try_pending_revocation().await && rejoin.lock().has_damaged_responder() {
         group.set_overridable_wait(Some(
             "waiting for the catalog to record the override".to_owned(),
         ));
         tokio::time::sleep(CATALOG_RETRY_DELAY).await;
+        has_waited = true;
     }
-    Ok(())
+    Ok(has_waited)
 }
 
 fn create_config(group: &Group) -> RejoinConfig {

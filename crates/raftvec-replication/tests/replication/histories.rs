@@ -214,6 +214,21 @@ async fn override_with_an_empty_disk_and_without_a_voter_waits_for_the_catalog()
 }
 
 #[tokio::test(start_paused = true)]
+async fn override_keeps_the_writes_of_a_voter_that_returns_before_the_catalog() {
+    let (mut cluster, arbiter, roles @ [survivor, _, missing]) = start_with_arbiter().await;
+    kill_and_demote(&mut cluster, survivor).await;
+    arbiter.is_down.store(true, Ordering::SeqCst);
+    request_override(&mut cluster, roles).await;
+    sleep(SETTLING_TIME).await;
+    cluster.start_node(missing);
+    cluster.block_link(missing, survivor);
+    sleep(SETTLING_TIME).await;
+    arbiter.is_down.store(false, Ordering::SeqCst);
+    let commands = cluster.wait_for_first_read(missing).await;
+    assert_eq!(commands.len(), cluster.acknowledged.len() + 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn override_of_rebooted_disks_revokes_the_demotions_once_the_catalog_returns() {
     let (mut cluster, arbiter, roles) = start_with_arbiter().await;
     arbiter.is_down.store(true, Ordering::SeqCst);
