@@ -3,6 +3,7 @@
 //! A *sweep* visits every segment once, in the log entries that the leader proposes for it. The
 //! replicas then replace the snapshots and the log that precede it (`docs/guides/purge.md`).
 
+mod discarded_data;
 mod refusals;
 mod requests;
 
@@ -67,10 +68,12 @@ impl View {
     }
 
     /// A sweep has the time from before its proposal, so it follows every write acknowledged by then.
+    /// A time in the future comes from a wrong clock, and proves nothing.
     pub fn get_purge_target_time_s(&self, time_s: u64) -> u64 {
         match self.count_deletions() == self.purge.started_deletion_count {
             true => time_s,
-            false => self.purge.started_time_s.min(time_s),
+            false if self.purge.started_time_s > time_s => 0,
+            false => self.purge.started_time_s,
         }
     }
 
@@ -95,7 +98,9 @@ impl View {
                 || get_purged_index() >= purge.started_index);
         let is_scheduled =
             (purge.deletion_time_s).is_some_and(|since_s| has_passed(since_s, interval.as_secs()));
-        (purge.cursor.is_some() || is_requested || is_scheduled)
+        // Once the clocks had passed that time, it would confirm the deletions up to it.
+        let has_wrong_time = purge.started_time_s > time_s;
+        (purge.cursor.is_some() || is_requested || is_scheduled || has_wrong_time)
             .then_some(Kind::AdvancePurgeAtTimeS(time_s))
     }
 

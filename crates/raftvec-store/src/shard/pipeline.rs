@@ -128,7 +128,11 @@ impl Shard {
     ) -> Result<Bytes, ApplyError> {
         let entry = entry.as_mut().map_err(|error| error.clone())?;
         let previous_version = state.view.format_version;
+        let earlier_rows = state.view.count_appended_rows();
         let result = state.apply_entry(entry)?;
+        if let Some(request) = entry.get_write() {
+            (state.view).purge_discarded_data(request, earlier_rows, &result);
+        }
         state.update_purge(Some(entry), previous_version);
         state.view.check_storage().map_err(|reason| ApplyError {
             log_index: entry.log_index,

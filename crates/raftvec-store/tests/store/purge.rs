@@ -156,6 +156,66 @@ fn deleted_item_is_swept_once_after_the_interval() {
 }
 
 #[test]
+fn sweep_with_a_time_in_the_future_confirms_nothing_and_is_repeated() {
+    let mut replica = Replica::new(&["a"]);
+    replica.write(upsert_ids(0..10, &["a"]));
+    replica
+        .select_tenant("deleted")
+        .write(upsert_ids(0..1, &["a"]));
+    replica.write(Write::DeleteTenant(DeleteTenant::default()));
+    while apply_step(&mut replica, 4_600) {}
+
+    replica.select_tenant(TENANT).write(delete_ids([7]));
+    assert_eq!(replica.shard.get_purge_target_time_s(1_001), 0);
+    let deletion_index = replica.shard.get_applied_index();
+    while apply_step(&mut replica, 1_002) {}
+    assert!(replica.shard.get_swept_index() > deletion_index);
+    replica.write(delete_ids([8]));
+    assert_eq!(replica.shard.get_purge_target_time_s(9_000), 1_002);
+}
+
+#[test]
+fn retry_or_refusal_with_the_items_of_a_purged_tenant_requests_another_purge() {
+    for prevents_revival in [false, true] {
+        let mut replica = Replica::new(&["a", "b"]);
+        let upsert = upsert_deleted_text(0..2);
+        (replica.try_write_with_id(upsert.clone(), create_write_id())).unwrap();
+        replica.write(Write::DeleteTenant(DeleteTenant {
+            prevents_revival,
+            ..DeleteTenant::default()
+        }));
+        while apply_step(&mut replica, 1_000) {}
+
+        let write_id = create_write_id().filter(|_| !prevents_revival);
+        let result = replica.try_write_with_id(upsert, write_id);
+        assert_eq!(result.is_err(), prevents_revival);
+        let shard = &replica.shard;
+        assert_eq!(shard.get_purge_target_index(), shard.get_applied_index());
+    }
+}
+
+#[test]
+fn retry_with_a_purged_item_schedules_another_purge() {
+    let mut replica = Replica::new(&["a", "b"]);
+    // A new tenant's invalid write requests none.
+    replica.assert_refused(upsert_ids(0..1, &["a"]), ErrorCode::InvalidArgument);
+    assert_eq!(replica.shard.get_purge_target_index(), 0);
+    let upsert = upsert_deleted_text(0..2);
+    (replica.try_write_with_id(upsert.clone(), create_write_id())).unwrap();
+    replica.write(delete_ids([1]));
+    let schedule = replica.shard.plan_purge_schedule(1_000).unwrap();
+    replica.apply_command(encode_command(schedule)).unwrap();
+    while apply_step(&mut replica, 1_100) {}
+    replica.write(upsert_ids(5..9, &["a", "b"]));
+    assert_eq!(replica.shard.get_purge_target_time_s(2_000), 2_000);
+
+    (replica.try_write_with_id(upsert, create_write_id())).unwrap();
+    let replica = replica.save_and_restore();
+    assert_eq!(replica.shard.get_purge_target_time_s(2_000), 1_100);
+    assert!(replica.shard.plan_purge_schedule(2_000).is_some());
+}
+
+#[test]
 fn purge_replaces_the_state_files_that_hold_a_bulk_edit() {
     let (mut replica, repository) = (Replica::new(&["a"]), create_repository());
     // Their records make a delta smaller than the base.
