@@ -33,7 +33,7 @@ impl View {
     }
 
     /// Must follow each write. If the shard has not stored all of its data, that may be data which
-    /// an earlier purge has removed, so this schedules a purge, or requests one for an empty tenant.
+    /// an earlier purge has removed, so this schedules a purge, or requests one for a deleted tenant.
     pub fn purge_discarded_data(
         &mut self,
         request: &WriteRequest,
@@ -44,8 +44,29 @@ impl View {
             return;
         }
         self.purge.started_deletion_count = OUTDATED_DELETION_COUNT;
-        if self.get_tenant(get_tenant(&request.target)).item_count == 0 && !is_repeatable(result) {
+        if self.may_be_deleted(get_tenant(&request.target), result) {
             self.request_purge();
+        }
+    }
+
+    /// Returns whether a write with `result` may have the data of a deleted tenant.
+    fn may_be_deleted(&self, tenant: &str, result: &[u8]) -> bool {
+        let tenant = self.get_tenant(tenant);
+        match ShardCommandResult::decode(result).map(|result| result.kind) {
+            // A new tenant is empty too, and a client may repeat an invalid write without end.
+            Ok(Some(shard_command_result::Kind::Refused(error))) => {
+                tenant.item_count == 0 && error.code() == ErrorCode::NotFound
+            }
+            Ok(Some(shard_command_result::Kind::Applied(response))) => {
+                let positions = response.token.unwrap_or_default().positions;
+                let precedes_erasure = |index: &u64| {
+                    index.saturating_add(self.get_version_offset())
+                        < tenant.extension.erasures.position
+                };
+                tenant.item_count == 0
+                    || (positions.get(&self.config.shard_index)).is_some_and(precedes_erasure)
+            }
+            _ => false,
         }
     }
 
@@ -73,14 +94,5 @@ impl View {
         };
         rows.item_count >= earlier_rows.item_count + item_count as u64
             && rows.vector_count >= earlier_rows.vector_count + vector_count as u64
-    }
-}
-
-/// Returns whether the write was refused for another reason than its tenant's deletion. A new tenant
-/// is empty too, and a client may repeat such a write without end.
-fn is_repeatable(result: &[u8]) -> bool {
-    match ShardCommandResult::decode(result).map(|result| result.kind) {
-        Ok(Some(shard_command_result::Kind::Refused(error))) => error.code() != ErrorCode::NotFound,
-        _ => false,
     }
 }

@@ -176,7 +176,7 @@ fn sweep_with_a_time_in_the_future_confirms_nothing_and_is_repeated() {
 
 #[test]
 fn retry_or_refusal_with_the_items_of_a_purged_tenant_requests_another_purge() {
-    for prevents_revival in [false, true] {
+    for (prevents_revival, is_filled_again) in [(false, false), (false, true), (true, false)] {
         let mut replica = Replica::new(&["a", "b"]);
         let upsert = upsert_deleted_text(0..2);
         (replica.try_write_with_id(upsert.clone(), create_write_id())).unwrap();
@@ -185,6 +185,9 @@ fn retry_or_refusal_with_the_items_of_a_purged_tenant_requests_another_purge() {
             ..DeleteTenant::default()
         }));
         while apply_step(&mut replica, 1_000) {}
+        if is_filled_again {
+            replica.write(upsert_ids(5..6, &["a", "b"]));
+        }
 
         let write_id = create_write_id().filter(|_| !prevents_revival);
         let result = replica.try_write_with_id(upsert, write_id);

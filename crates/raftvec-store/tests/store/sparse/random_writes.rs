@@ -76,6 +76,7 @@ fn draw_write(replica: &Replica, model: &mut Model, random: &mut Random) -> Writ
                 id: item.id,
                 version: item.version,
                 vector: Some(create_vector("a", random.random())),
+                replaces_vectors: true,
                 ..Default::default()
             });
             Write::Backfill(Backfill {

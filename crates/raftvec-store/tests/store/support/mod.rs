@@ -99,6 +99,7 @@ pub fn backfill_ids(ids: impl IntoIterator<Item = u64>, version: u64, generation
         id: Some(id.into()),
         version,
         vector: Some(create_vector(generation, id)),
+        replaces_vectors: true,
         ..Default::default()
     });
     Write::Backfill(Backfill {
