@@ -64,6 +64,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".raftvec.v1.DataRequest.kind.read")
         .boxed(".raftvec.v1.DataRequest.kind.write")
         .boxed(".raftvec.v1.Error.layout")
+        .boxed(".raftvec.v1.ShardRoute.alias")
         .boxed(".raftvec.v1.RecordRefusal.refusal")
         .boxed(".raftvec.v1.Query.comparison")
         .boxed(".raftvec.v1.Query.ranking")

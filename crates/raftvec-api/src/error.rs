@@ -51,12 +51,14 @@ impl Error {
         !matches!(self.code(), ErrorCode::OutcomeUnknown | ErrorCode::Internal)
     }
 
-    /// Returns whether a shard answers each retry of a write with this error.
+    /// Returns whether each keyed retry of a write or change gets this error.
     pub fn is_final_refusal(&self) -> bool {
-        use ErrorCode::{FailedPrecondition, GenerationIncomplete, InvalidArgument, NotFound};
+        use ErrorCode::{
+            AlreadyExists, FailedPrecondition, GenerationIncomplete, InvalidArgument, NotFound,
+        };
         matches!(
             self.code(),
-            FailedPrecondition | GenerationIncomplete | InvalidArgument | NotFound
+            AlreadyExists | FailedPrecondition | GenerationIncomplete | InvalidArgument | NotFound
         )
     }
 

@@ -85,7 +85,8 @@ pub use version::{
 pub use wire_format::take_delimited_field;
 pub use write_id::{ALLOCATED_ID_PREFIX, scope_to_tenant};
 
-/// How long a router may use an alias after it has asked the catalog. A change waits that long.
+/// Before cluster version 5, a router may use an alias for this long after it has asked the catalog. A
+/// change always waits that long, which also exceeds the default staleness of a replica.
 pub const ALIAS_LEASE: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// gRPC metadata key and HTTP header that carry the API key.

@@ -20,6 +20,8 @@ pub const MAX_ID_BYTES: usize = 1_024;
 pub const MAX_NAME_BYTES: usize = 255;
 /// Aliases in a cluster, and changes of them in one request.
 pub const MAX_ALIAS_COUNT: usize = 1_000;
+/// Removed or switched aliases that the catalog still remembers. It then refuses further changes.
+pub const MAX_FORMER_ALIAS_COUNT: usize = 10_000;
 /// Shards in a collection.
 pub const MAX_SHARD_COUNT: usize = 1_024;
 /// `CollectionSpec.target_shard_item_count`, unless it is 0.

@@ -62,6 +62,7 @@ impl<'a> Action<'a> {
                 | Operation::Backfill(_)
                 | Operation::RecordRefusal(_)
                 | Operation::FenceSequences(_)
+                | Operation::FetchResult(_)
                 | Operation::CreateTenant(_)
                 | Operation::MergeDeletedTenant(_)
                 | Operation::DeleteTenant(_),

@@ -203,6 +203,16 @@ impl Client {
         response.await.map(drop)
     }
 
+    /// Returns once no collection that has lost one of the aliases `names` in `topology` serves it. A
+    /// node calls this with its own topology, before it acknowledges a change of those names.
+    pub async fn fence_aliases(
+        &self,
+        topology: &raftvec_api::Topology,
+        names: &[&str],
+    ) -> Result<()> {
+        crate::write::aliases::fence_aliases(&self.topology, topology, names).await
+    }
+
     /// Pauses or resumes balancing, or changes the number of a collection's replicas.
     pub async fn configure_placement(&self, request: ConfigurePlacementRequest) -> Result<()> {
         let response = self.change_cluster(request, |mut admin, request| async move {

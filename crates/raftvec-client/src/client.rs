@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use raftvec_api::{
-    Describe, Error, ErrorCode, MIN_CLUSTER_VERSION, ReadRequest, ReadResponse, Result, Target,
-    WriteRequest, WriteResponse, check_min_cluster_version, read_request,
+    CLUSTER_VERSION_5, Describe, Error, ErrorCode, MIN_CLUSTER_VERSION, ReadRequest, ReadResponse,
+    Result, Target, WriteRequest, WriteResponse, check_min_cluster_version, read_request,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -44,9 +44,11 @@ impl Default for RequestOptions {
 
 /// What routing depends on in an operation.
 #[derive(Clone, Copy)]
-struct RoutingClass {
+struct RoutingClass<'a> {
     allows_all_tenants: bool,
     is_read: bool,
+    has_write_id: bool,
+    tokens: &'a [raftvec_api::SessionToken],
 }
 
 /// A handle to a cluster. Clones share connections and routing state.
@@ -152,6 +154,8 @@ impl Client {
         let class = RoutingClass {
             allows_all_tenants: operation.changes_schema(),
             is_read: false,
+            has_write_id: request.write_id.is_some(),
+            tokens: &[],
         };
         let caller_write_id = request.write_id.as_ref();
         let extension = DeadlineExtension::new(options.timeout.min(MAX_TIMEOUT));
@@ -235,6 +239,8 @@ impl Client {
         let class = RoutingClass {
             allows_all_tenants: request.is_describe(),
             is_read: true,
+            has_write_id: false,
+            tokens: &request.tokens,
         };
         self.route_request(target, class, options, |mut route| async move {
             if options.node_id.is_none() && is_lookup(operation) {
@@ -307,7 +313,7 @@ impl Client {
     async fn route_request<'a, T, F>(
         &'a self,
         target: &'a Target,
-        class: RoutingClass,
+        class: RoutingClass<'_>,
         RequestOptions { timeout, node_id }: RequestOptions,
         execute: impl Fn(Route<'a>) -> F,
     ) -> Result<T>
@@ -315,7 +321,14 @@ impl Client {
         F: Future<Output = Result<T>>,
     {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        // Whether the cached aliases are from a time after the request began.
+        let mut has_current_aliases = false;
+        let fetch_aliases = || async {
+            (timeout_at(deadline, Box::pin(self.topology.fetch(true))).await)
+                .map_err(|_| create_topology_timeout(timeout))?
+        };
         loop {
+            let is_pinned = self.find_pinned_collection().is_some();
             let collection = timeout_at(deadline, self.resolve_collection(&target.collection))
                 .await
                 .map_err(|_| create_topology_timeout(timeout))??;
@@ -325,11 +338,34 @@ impl Client {
                     .map_err(|_| create_topology_timeout(timeout))??;
                 check_min_cluster_version(topology.get_cluster_version())?;
             }
-            let route = Route::new(&self.topology, collection.clone(), &target.tenant, deadline);
+            let mut route =
+                Route::new(&self.topology, collection.clone(), &target.tenant, deadline);
+            let alias = (self.topology)
+                .create_alias_check(&target.collection, &collection, class.has_write_id)
+                .map(Arc::new);
+            if let Some(alias) = &alias {
+                // The session may have used the alias's new collection before the old one is fenced.
+                let mut uuids = class.tokens.iter().map(|token| &*token.collection_uuid);
+                if !is_pinned
+                    && !has_current_aliases
+                    && uuids.any(|uuid| !["", &collection.uuid].contains(&uuid))
+                {
+                    fetch_aliases().await?;
+                    has_current_aliases = true;
+                    continue;
+                }
+                // Before cluster version 5, the lease has confirmed it.
+                let has_lease = self.topology.get_cluster_version() < CLUSTER_VERSION_5;
+                (alias.is_confirmed)
+                    .fetch_or(is_pinned || has_current_aliases || has_lease, Relaxed);
+                route.alias = Some(alias.clone());
+            }
+            let is_confirmed = || alias.as_ref().is_none_or(|alias| alias.is_confirmed());
             if let Err(error) = route.check_tenant(class.allows_all_tenants) {
                 // The cached spec may be that of a deleted collection with the same name.
                 let fetch = timeout_at(deadline, Box::pin(self.fetch_current_topology())).await;
-                if collection.is_deleted.load(Relaxed) {
+                has_current_aliases = matches!(fetch, Ok(Ok(_)));
+                if collection.is_deleted.load(Relaxed) || (has_current_aliases && !is_confirmed()) {
                     continue;
                 }
                 return Err(match fetch {
@@ -342,6 +378,13 @@ impl Client {
             }
             let routed_version = route.layout_version;
             match execute(route).await {
+                // The router's own refusal may rest on the spec of the alias's former collection.
+                Err(error)
+                    if error.is_alias_outdated || (error.is_final_refusal() && !is_confirmed()) =>
+                {
+                    fetch_aliases().await?;
+                    has_current_aliases = true;
+                }
                 Err(error) if error.code() == ErrorCode::StaleTopology => {}
                 Err(error) if error.code() == ErrorCode::StaleLayout => {
                     let (layouts, spec) = (&collection.layouts, &collection.spec);
@@ -349,7 +392,7 @@ impl Client {
                 }
                 result => {
                     // A concurrent request may have pinned the other collection of a switch.
-                    if !self.pin_collection(&collection) && class.is_read {
+                    if is_confirmed() && !self.pin_collection(&collection) && class.is_read {
                         continue;
                     }
                     if let (Err(error), Some(node_id)) = (&result, node_id) {

@@ -355,6 +355,7 @@ impl Node {
             DataServer::new(data_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let admin_server = AdminServer::new(AdminService {
             cluster: self.cluster.clone(),
+            router: self.data_service.router.clone(),
         });
         let routes = Routes::new(data_server).into_axum_router();
         let routes = add_scheduling_layer(routes, self.scheduler.clone());

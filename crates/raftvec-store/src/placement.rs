@@ -23,6 +23,13 @@ pub(crate) fn get_min_shard_count(placements: &Placements) -> usize {
     indexes.max().unwrap_or(0) as usize + 1
 }
 
+fn create_outdated_alias_error() -> Error {
+    Error {
+        is_alias_outdated: true,
+        ..Error::new(ErrorCode::StaleTopology, "the collection has lost an alias")
+    }
+}
+
 /// What an operation applies to, which decides how its target is checked.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Scope {
@@ -90,6 +97,7 @@ impl View {
     /// Checks that a request was routed correctly, and returns the name of its tenant.
     pub fn check_target<'a>(&self, target: Option<&'a Target>, scope: Scope) -> Result<&'a str> {
         self.check_availability()?;
+        self.check_alias(target)?;
         let target = require_field("target", target)?;
         let (collection, tenant) = (&self.config.spec.name, &target.tenant);
         if scope == Scope::Placements {
@@ -112,6 +120,39 @@ impl View {
             self.check_tenant_exists(Some(target))?;
         }
         Ok(tenant)
+    }
+
+    /// Refuses a request whose alias may belong to another collection by now.
+    pub fn check_alias(&self, target: Option<&Target>) -> Result<()> {
+        match target.and_then(Target::find_alias_route) {
+            Some(alias)
+                if !alias.is_confirmed && alias.topology_version < self.min_alias_version =>
+            {
+                Err(create_outdated_alias_error())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the answer to a `FetchResult` whose write has no record on this shard.
+    pub fn create_missing_result_error(&self, target: Option<&Target>) -> Error {
+        let error = match target.map(|target| self.check_route(target, Scope::Items, Access::Read))
+        {
+            // The result may be on the shards of a later layout.
+            Some(Err(error))
+                if matches!(
+                    error.code(),
+                    ErrorCode::StaleLayout | ErrorCode::Unavailable
+                ) =>
+            {
+                return error;
+            }
+            _ => create_outdated_alias_error(),
+        };
+        Error {
+            is_recorded: true,
+            ..error
+        }
     }
 
     /// Fails with `UNAVAILABLE` while a move delays the request.

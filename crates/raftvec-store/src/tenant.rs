@@ -63,6 +63,8 @@ pub(crate) struct TenantExtension {
     pub is_deleted: bool,
     /// See [`raftvec_api::Description::tenant_incarnation`]. It is 0 before cluster version 5.
     pub incarnation: u32,
+    /// The log index at which the deleted tenant was last created again, from cluster version 5, or 0.
+    pub recreation_index: u64,
     pub bulk_write: Option<BulkWrite>,
     pub erasures: crate::erasures::Erasures,
 }

@@ -53,6 +53,8 @@ pub(crate) struct View {
     pub applied_replacements: AppliedReplacements,
     /// Whether a request for an unknown or deleted tenant is refused.
     pub has_explicit_tenants: bool,
+    /// The greatest [`raftvec_api::FenceAliases::topology_version`], or 0.
+    pub min_alias_version: u64,
     pub placements: Placements,
     pub quarantines: Arc<raftvec_api::ShardQuarantines>,
 }
@@ -76,6 +78,7 @@ impl View {
             absence_markers: AbsenceMarkers::new(),
             applied_replacements: AppliedReplacements::new(),
             has_explicit_tenants: false,
+            min_alias_version: 0,
             placements: Placements::new(),
             quarantines: Arc::default(),
         };

@@ -79,7 +79,8 @@ impl WriteRequest {
                     _ => Ok(()),
                 }
             }
-            Operation::FenceSequences(_) => {
+            Operation::FenceAliases(_) => Ok(()),
+            Operation::FenceSequences(_) | Operation::FetchResult(_) => {
                 require_field("write_id", self.write_id.as_ref()).map(drop)
             }
             Operation::CreateTenant(_) | Operation::MergeDeletedTenant(_) => {
@@ -324,9 +325,22 @@ impl DeclareTenant {
 }
 
 impl Target {
+    /// Returns how the router has resolved the collection's name, if that is or was an alias.
+    pub fn find_alias_route(&self) -> Option<&crate::AliasRoute> {
+        self.route.as_ref()?.alias.as_deref()
+    }
+
     /// Checks the names of the collection and the tenant.
     pub fn validate(&self) -> Result<()> {
         check_name("collection", &self.collection, 1)?;
+        if let Some(alias) = self.find_alias_route() {
+            let name_count = alias.deleted_collections.len();
+            check_range(
+                "number of deleted_collections",
+                name_count,
+                0..=MAX_FORMER_ALIAS_COUNT,
+            )?;
+        }
         check_name("tenant", &self.tenant, 0)
     }
 }

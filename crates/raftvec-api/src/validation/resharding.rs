@@ -71,6 +71,8 @@ impl Operation {
             Self::DeleteTenant(deletion) => deletion.max_incarnation.and(Some("max_incarnation")),
             Self::RecordRefusal(record) => (*record != Default::default()).then_some("refusal"),
             Self::FenceSequences(_) => Some("fence_sequences"),
+            Self::FenceAliases(_) => Some("fence_aliases"),
+            Self::FetchResult(_) => Some("fetch_result"),
             _ => None,
         }
     }
@@ -78,6 +80,11 @@ impl Operation {
     /// Returns whether the operation deletes by filter and upserts.
     pub fn is_replacement(&self) -> bool {
         matches!(self, Self::ConditionalUpsert(upsert) if upsert.delete_filter.is_some())
+    }
+
+    /// Returns whether the operation only restricts later requests, and so waits for no bulk write.
+    pub fn is_fence(&self) -> bool {
+        matches!(self, Self::FenceSequences(_) | Self::FenceAliases(_))
     }
 
     /// Returns whether a shard only checks the operation.

@@ -82,6 +82,9 @@ where
     let result = ShardCall::new(route, shard, destination)
         .run(&deadline, run_attempt)
         .await;
+    if let Some(alias) = &route.alias {
+        alias.observe_result(&result);
+    }
     result.map_err(|mut error| {
         // The flag covers one shard, whereas the caller's write may span several.
         let is_recorded = std::mem::take(&mut error.is_recorded);

@@ -428,6 +428,9 @@ impl<'a> ShardCall<'a> {
             (self.is_expensive, self.hedge_permit) = (true, None);
             return Ok(());
         }
+        if error.is_alias_outdated {
+            return Err(error);
+        }
         if error.layout_epoch > self.route.layout_epoch && !error.may_have_lost_result {
             let layouts = &self.route.collection.layouts;
             layouts.raise_epoch(error.layout_epoch);

@@ -1,5 +1,6 @@
 //! The cached topology, the routing state of each collection, and the route of one request.
 
+pub(crate) mod alias_check;
 pub(crate) mod any_node;
 pub(crate) mod attempt_budget;
 pub(crate) mod cluster_identity;
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 use crate::replicas::admission_limits::RankedRead;
 use crate::replicas::hedging::HedgePolicy;
 use crate::replicas::replica::{PerClass, Replica, RequestClass};
+use crate::routing::alias_check::AliasCheck;
 use crate::routing::deadline::DeadlineExtension;
 use crate::routing::finished_sequences::FinishedSequences;
 use crate::routing::layout_cache::LayoutCache;
@@ -126,6 +128,8 @@ pub(crate) struct Route<'a> {
     pub topology: &'a Arc<TopologyCache>,
     pub collection: Arc<CollectionState>,
     pub tenant: &'a str,
+    /// Set if the request names an alias, or a name that recently was one.
+    pub alias: Option<Arc<AliasCheck>>,
     /// The epoch of the layout cache when the request was routed.
     pub layout_epoch: u64,
     pub layout_version: u64,
@@ -153,6 +157,7 @@ impl<'a> Route<'a> {
             topology,
             collection,
             tenant,
+            alias: None,
             layout_epoch,
             layout_version: layout.version,
             shard_indexes: layout.shard_indexes,
@@ -167,6 +172,7 @@ impl<'a> Route<'a> {
     pub fn with_layout(&self, layout: TenantLayout) -> Self {
         Self {
             collection: self.collection.clone(),
+            alias: self.alias.clone(),
             layout_version: layout.version,
             shard_indexes: layout.shard_indexes,
             described_token: Mutex::default(),
@@ -225,6 +231,7 @@ impl<'a> Route<'a> {
             collection: self.collection.spec.name.clone(),
             tenant: self.tenant.to_owned(),
             route: Some(ShardRoute {
+                alias: self.alias.as_ref().map(|alias| alias.build_route()),
                 layout_epoch: Some(self.layout_epoch),
                 layout_version: self.layout_version,
                 follows_dependencies: self.tenant.is_empty(),

@@ -16,6 +16,7 @@ use crate::replicas::replica::{NodeState, Replica};
 use crate::replicas::sequential_callers::SequentialCallers;
 use crate::replicas::timestamp::Timestamp;
 use crate::routing::CollectionState;
+use crate::routing::alias_check::AliasCheck;
 use crate::routing::attempt_budget::AttemptBudget;
 use crate::transport::connector::convert_to_refusal;
 
@@ -106,7 +107,11 @@ impl TopologyCache {
         }
         loop {
             if self.find_alias(name).is_some() {
-                Box::pin(self.renew_alias_lease()).await?;
+                // From cluster version 5, the shards refuse an outdated alias.
+                match self.get_cluster_version() < raftvec_api::CLUSTER_VERSION_5 {
+                    true => Box::pin(self.renew_alias_lease()).await?,
+                    false => self.refresh_in_background(MAX_TOPOLOGY_AGE),
+                }
                 if let Some(collection) = self.find_alias(name) {
                     return Ok(collection);
                 }
@@ -129,6 +134,48 @@ impl TopologyCache {
             .collections
             .get(table.topology.aliases.get(name)?)
             .cloned()
+    }
+
+    /// Describes how `name` was resolved to `collection`, unless it is and was no alias. Only a write
+    /// with a caller's id `needs_history`.
+    pub fn create_alias_check(
+        &self,
+        name: &str,
+        collection: &CollectionState,
+        needs_history: bool,
+    ) -> Option<AliasCheck> {
+        let is_own_name = collection.spec.name == name;
+        if is_own_name && !needs_history {
+            return None;
+        }
+        let table = self.table.load();
+        let history = (table.topology.alias_histories.get(name)).filter(|_| needs_history);
+        if is_own_name && history.is_none() {
+            return None;
+        }
+        let current =
+            (table.topology.aliases.get(name)).and_then(|name| table.collections.get(name));
+        let is_current = is_own_name || current.is_some_and(|state| state.uuid == collection.uuid);
+        let mut check = AliasCheck {
+            topology_version: if is_current {
+                table.topology.version
+            } else {
+                0
+            },
+            is_confirmed: is_own_name.into(),
+            former_collections: Vec::new(),
+            deleted_collections: Vec::new(),
+        };
+        for former in history.iter().flat_map(|history| &history.collections) {
+            match table.collections.get(&former.name) {
+                _ if former.uuid == collection.uuid => {}
+                Some(state) if state.uuid == former.uuid => {
+                    check.former_collections.push(state.clone())
+                }
+                _ => check.deleted_collections.push(former.name.clone()),
+            }
+        }
+        Some(check)
     }
 
     /// Returns once the cached aliases include every change that was acknowledged before the call. It

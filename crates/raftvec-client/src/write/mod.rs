@@ -1,5 +1,6 @@
 //! Splits a write across its shards.
 
+pub(crate) mod aliases;
 pub(crate) mod failing_parts;
 pub(crate) mod preconditions;
 pub(crate) mod replacement_order;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
@@ -67,6 +69,11 @@ pub(crate) struct Writer<'a> {
 impl Writer<'_> {
     /// Also returns whether the write had a part on every shard of a layout, under that layout's id.
     async fn write_without_fences(&self, operation: &Operation) -> Result<(WriteResponse, bool)> {
+        if (self.route.alias.as_ref()).is_some_and(|alias| !alias.former_collections.is_empty())
+            && let Some(response) = self.fetch_former_result(operation).boxed().await?
+        {
+            return Ok((response, false));
+        }
         let response = match operation {
             Operation::DeclareTenant(declaration) => {
                 Box::pin(self.declare_tenant(declaration.clone())).await
@@ -74,9 +81,9 @@ impl Writer<'_> {
             Operation::MergeDeletedTenant(_) => Box::pin(self.merge_deleted_tenant()).await,
             Operation::MoveTenant(request) => Box::pin(self.move_tenant(request)).await,
             _ if operation.changes_schema() && self.route.tenant.is_empty() => {
-                Box::pin(self.write_all_tenants(operation)).await
+                self.write_all_tenants(operation).boxed().await
             }
-            _ => return self.write_across_layouts(operation).await,
+            _ => return self.write_across_layouts(operation, false).await,
         };
         // In a collection with tenants, the empty name has neither items nor a layout.
         let has_no_items = self.route.collection.spec.multi_tenant && self.route.tenant.is_empty();
@@ -113,12 +120,15 @@ impl Writer<'_> {
         Ok(self.write_parts(&parts).await)
     }
 
-    /// Asks the shards of a retired layout for their results of the write. They apply nothing
-    /// under that layout, so an empty operation with the write's id suffices.
-    pub async fn fetch_recorded_results(&self, operation: &Operation) -> PartResults {
+    /// Sends `lookup` in place of each part of the write.
+    pub async fn fetch_recorded_results(
+        &self,
+        operation: &Operation,
+        lookup: &Operation,
+    ) -> PartResults {
         let mut parts = self.split_operation(operation);
         for (_, part) in &mut parts {
-            *part = Operation::Delete(IdList::default());
+            *part = lookup.clone();
         }
         self.write_parts(&parts).await
     }
@@ -201,12 +211,20 @@ impl Writer<'_> {
     }
 
     pub async fn write_parts(&self, parts: &[(u32, Operation)]) -> PartResults {
-        let results = join_all(
+        let mut results = join_all(
             parts
                 .iter()
                 .map(|(shard_index, part)| self.write_shard(*shard_index, part)),
         )
         .await;
+        // A write that one shard has accepted during a switch of its alias finishes in that collection.
+        if (self.route.alias.as_ref()).is_some_and(|alias| alias.is_confirmed()) {
+            for ((shard_index, part), result) in std::iter::zip(parts, &mut results) {
+                if result.as_ref().is_err_and(|error| error.is_alias_outdated) {
+                    *result = Box::pin(self.write_shard(*shard_index, part)).await;
+                }
+            }
+        }
         parts
             .iter()
             .map(|(shard_index, _)| *shard_index)

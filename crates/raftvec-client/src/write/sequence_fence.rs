@@ -20,7 +20,7 @@ impl Writer<'_> {
     pub async fn write(&self, operation: &Operation) -> Result<WriteResponse> {
         let write_id = (self.caller_write_id).filter(|id| id.lowest_outstanding_sequence > 0);
         match write_id {
-            Some(write_id) => Box::pin(self.write_with_fences(operation, write_id)).await,
+            Some(write_id) => self.write_with_fences(operation, write_id).boxed().await,
             None => Ok(self.write_without_fences(operation).await?.0),
         }
     }

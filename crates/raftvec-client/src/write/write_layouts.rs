@@ -8,7 +8,9 @@
 
 use raftvec_api::payload_edit::Selection;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, ErrorCode, Filter, IdSlices, ItemId, Result, WriteResponse};
+use raftvec_api::{
+    Error, ErrorCode, FetchResult, Filter, IdList, IdSlices, ItemId, Result, WriteResponse,
+};
 
 use crate::read::fan_out_memory::reserve_write_copies;
 use crate::read::merge::merge_write_results;
@@ -17,10 +19,12 @@ use crate::write::schema::tenant_agreement::{check_tenant_agreement, find_redund
 use crate::write::{PartResults, Writer};
 
 impl Writer<'_> {
-    /// Also returns whether the write had a part on every shard of its last layout.
+    /// Also returns whether the write had a part on every shard of its last layout. With `is_lookup`,
+    /// it applies nothing, and only collects the recorded results.
     pub(crate) async fn write_across_layouts(
         &self,
         operation: &Operation,
+        is_lookup: bool,
     ) -> Result<(WriteResponse, bool)> {
         let (collection, tenant) = (&self.route.collection, self.route.tenant);
         let _reservation = reserve_write_copies(operation, self.route.shard_indexes.len())?;
@@ -40,13 +44,18 @@ impl Writer<'_> {
                 route: &route,
                 ..*self
             };
-            let results = if is_retired {
+            let results = if is_retired || is_lookup {
                 // The caller has chosen the node for the shards of the current layout.
                 let writer = Writer {
                     node_id: None,
                     ..writer
                 };
-                Ok(writer.fetch_recorded_results(operation).await)
+                // The shards of a retired layout apply nothing, so an empty operation suffices.
+                let lookup = match is_lookup {
+                    true => Operation::FetchResult(FetchResult {}),
+                    false => Operation::Delete(IdList::default()),
+                };
+                Ok(writer.fetch_recorded_results(operation, &lookup).await)
             } else {
                 // A write with a caller's id must leave a record, even if it changes nothing.
                 if self.caller_write_id.is_none()
@@ -99,7 +108,9 @@ impl Writer<'_> {
                 let has_reached_all_shards = results.len() == route.shard_indexes.len();
                 applied_results.extend(results);
                 let response = merge_write_results(applied_results)?;
-                check_tenant_agreement(&route, operation, &response).await?;
+                if !is_lookup {
+                    check_tenant_agreement(&route, operation, &response).await?;
+                }
                 return Ok((response, has_reached_all_shards));
             }
             results.retain(|(_, result)| result.is_ok());
@@ -172,6 +183,8 @@ fn exclude_ids(mut operation: Operation, slices: IdSlices) -> Operation {
         | Operation::MergeDeletedTenant(_)
         | Operation::RecordRefusal(_)
         | Operation::FenceSequences(_)
+        | Operation::FenceAliases(_)
+        | Operation::FetchResult(_)
         | Operation::MoveTenant(_)
         | Operation::MoveStep(_) => {}
     }

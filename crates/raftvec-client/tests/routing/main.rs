@@ -1,5 +1,6 @@
 //! Routing, retries and merging, against scripted nodes in virtual time.
 
+mod aliases;
 mod all_tenants;
 mod cluster_identity;
 mod deleted_collections;

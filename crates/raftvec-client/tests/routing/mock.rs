@@ -92,6 +92,7 @@ impl MockCluster {
         };
         let topology = Topology {
             aliases: Default::default(),
+            alias_histories: Default::default(),
             cluster_id: "cluster".into(),
             version: 1,
             cluster_version: raftvec_api::MAX_CLUSTER_VERSION,

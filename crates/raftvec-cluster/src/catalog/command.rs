@@ -65,6 +65,8 @@ pub(crate) enum Command {
     RecordIncarnation(super::IncarnationRecord),
     UpdateAliases(Protobuf<raftvec_api::UpdateAliasesRequest>),
     ConfigureBackup(Protobuf<raftvec_api::ConfigureBackupRequest>),
+    /// Makes each later attempt of the request fail with this error, unless one has applied.
+    RecordRefusal(super::RequestId, Protobuf<Error>),
 }
 
 impl Command {
@@ -77,6 +79,7 @@ impl Command {
             Self::RecordIncarnation(_) => raftvec_api::CLUSTER_VERSION_4,
             Self::UpdateAliases(_) => raftvec_api::CLUSTER_VERSION_4,
             Self::ConfigureBackup(_) => raftvec_api::CLUSTER_VERSION_4,
+            Self::RecordRefusal(..) => raftvec_api::CLUSTER_VERSION_5,
             Self::Import(_)
             | Self::RegisterNode { .. }
             | Self::SetDraining { .. }
@@ -137,6 +140,9 @@ impl CatalogState {
             Command::ActivateCollection(uuid) => self.activate_collection(uuid),
             Command::AbortCreation(uuid) => self.abort_creation(uuid),
             Command::Keyed(command) => self.execute_keyed_command(command)?,
+            Command::RecordRefusal(request_id, refusal) => {
+                self.record_refusal(request_id, refusal.0)?
+            }
             Command::ExpireRetryRecords(version) => {
                 self.extension.retry_records.expire_records(version)
             }
@@ -290,6 +296,7 @@ impl CatalogState {
 
     fn delete_collection(&mut self, uuid: Uuid) {
         self.record_deleted_shards(uuid);
+        self.remove_collection_aliases(uuid);
         self.extension.new_shards.remove(&uuid);
         self.extension.min_read_replica_counts.remove(&uuid);
         for (name, record) in self
@@ -301,7 +308,6 @@ impl CatalogState {
                 version: self.version + 1,
                 shards: record.shards,
             };
-            (self.extension.aliases).retain(|_, collection| *collection != name);
             self.tombstones.insert(name, tombstone);
         }
     }

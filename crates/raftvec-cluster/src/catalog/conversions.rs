@@ -68,6 +68,14 @@ impl From<&CatalogState> for messages::State {
             demotion_epochs: extension.demotion_epochs.clone(),
             new_shards: new_shards.collect(),
             aliases: extension.aliases.clone(),
+            alias_histories: records.alias_histories.clone(),
+            refusals: Vec::from_iter(records.refusals.iter().map(|(id, (version, error))| {
+                messages::Refusal {
+                    request_id: id.into(),
+                    version: *version,
+                    error: Some(error.clone()),
+                }
+            })),
             requests: requests.collect(),
             deleted_shards: encode_values(&records.deleted_shards, |shards| {
                 let shards = shards.iter().map(|shard| messages::DeletedShard {
@@ -109,8 +117,14 @@ impl TryFrom<messages::State> for CatalogState {
             };
             Ok((decode_uuid(request.id)?.into_bytes(), record))
         });
+        let refusals = state.refusals.into_iter().map(|refusal| {
+            let record = (refusal.version, refusal.error.unwrap_or_default());
+            Ok((decode_uuid(refusal.request_id)?.into_bytes(), record))
+        });
         let retry_records = RetryRecords {
+            refusals: refusals.collect::<Result<_>>()?,
             requests: requests.collect::<Result<_>>()?,
+            alias_histories: state.alias_histories,
             deleted_shards: decode_values(state.deleted_shards, |list| {
                 let shards = list.shards.into_iter().map(|shard| DeletedShard {
                     version: shard.version,

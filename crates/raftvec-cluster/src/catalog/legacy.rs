@@ -193,6 +193,8 @@ impl From<RetryRecords> for live::RetryRecords {
             voter_sets: shard.voter_sets,
         };
         Self {
+            alias_histories: Default::default(),
+            refusals: Default::default(),
             requests: map_values(
                 records.requests,
                 |(version, collection_uuid, is_creation)| live::RequestRecord {

@@ -43,6 +43,10 @@ pub(super) struct State {
     pub deleted_shards: BTreeMap<String, DeletedShards>,
     #[prost(btree_map = "string, string", tag = "30")]
     pub aliases: BTreeMap<String, String>,
+    #[prost(btree_map = "string, message", tag = "75")]
+    pub alias_histories: BTreeMap<String, raftvec_api::AliasHistory>,
+    #[prost(message, repeated, tag = "76")]
+    pub refusals: Vec<Refusal>,
     #[prost(btree_map = "uint64, message", tag = "16")]
     pub incarnations: BTreeMap<u64, Incarnations>,
     #[prost(btree_map = "string, message", tag = "20")]
@@ -146,6 +150,16 @@ pub(super) struct Request {
     pub collection_uuid: Option<Vec<u8>>,
     #[prost(bool, tag = "4")]
     pub is_creation: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Refusal {
+    #[prost(bytes = "vec", tag = "1")]
+    pub request_id: Vec<u8>,
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
+    #[prost(message, optional, tag = "3")]
+    pub error: Option<raftvec_api::Error>,
 }
 
 #[derive(Clone, PartialEq, Message)]

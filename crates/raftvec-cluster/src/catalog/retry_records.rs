@@ -20,6 +20,10 @@ pub(crate) struct RetryRecords {
     pub requests: BTreeMap<RequestId, RequestRecord>,
     /// By collection name.
     pub deleted_shards: BTreeMap<String, Vec<DeletedShard>>,
+    /// Each with the first catalog version that has it. Empty before cluster version 5.
+    pub refusals: BTreeMap<RequestId, (u64, Error)>,
+    /// By alias. Empty before cluster version 5.
+    pub alias_histories: BTreeMap<String, raftvec_api::AliasHistory>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,15 +87,38 @@ impl KeyedCommand {
 
 impl RetryRecords {
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.deleted_shards.is_empty()
+        self.requests.is_empty()
+            && self.refusals.is_empty()
+            && self.deleted_shards.is_empty()
+            && self.alias_histories.is_empty()
+    }
+
+    /// Returns whether `request_id` has applied. Fails if it was refused, or cannot be recorded.
+    fn admit_request(&self, request_id: &RequestId) -> Result<bool> {
+        if let Some((_, refusal)) = self.refusals.get(request_id) {
+            return Err(refusal.clone());
+        }
+        let has_applied = self.requests.contains_key(request_id);
+        if !has_applied && self.requests.len() + self.refusals.len() >= MAX_REQUEST_COUNT {
+            return Err(Error::overloaded(format!(
+                "the catalog has reached its limit of {MAX_REQUEST_COUNT} idempotency keys"
+            )));
+        }
+        Ok(has_applied)
     }
 
     pub(super) fn expire_records(&mut self, through_version: u64) {
         self.requests
             .retain(|_, record| record.version > through_version);
+        self.refusals
+            .retain(|_, (version, _)| *version > through_version);
         self.deleted_shards.retain(|_, shards| {
             shards.retain(|shard| shard.version > through_version);
             !shards.is_empty()
+        });
+        self.alias_histories.retain(|_, history| {
+            (history.collections).retain(|former| former.topology_version > through_version);
+            !history.collections.is_empty()
         });
     }
 }
@@ -105,15 +132,14 @@ impl CatalogState {
     pub(super) fn execute_keyed_command(&mut self, keyed: KeyedCommand) -> Result<()> {
         let cluster_version = self.extension.cluster_version;
         check_cluster_version("request_id", CLUSTER_VERSION_3, cluster_version)?;
-        let requests = &mut self.extension.retry_records.requests;
-        if requests.contains_key(&keyed.request_id) {
+        if self
+            .extension
+            .retry_records
+            .admit_request(&keyed.request_id)?
+        {
             return Ok(());
         }
-        if requests.len() >= MAX_REQUEST_COUNT {
-            return Err(Error::overloaded(format!(
-                "the catalog has reached its limit of {MAX_REQUEST_COUNT} idempotency keys"
-            )));
-        }
+        let requests = &mut self.extension.retry_records.requests;
         let record = RequestRecord {
             version: self.version + 1,
             collection_uuid: keyed.collection_uuid,
@@ -134,6 +160,17 @@ impl CatalogState {
             Some(command) => self.execute_command(command),
             None => Ok(()),
         }
+    }
+
+    /// Fails with the request's earlier refusal, if it has one.
+    pub(super) fn record_refusal(&mut self, request_id: RequestId, refusal: Error) -> Result<()> {
+        let records = &mut self.extension.retry_records;
+        if !records.admit_request(&request_id)? {
+            records
+                .refusals
+                .insert(request_id, (self.version + 1, refusal));
+        }
+        Ok(())
     }
 
     /// Also removes the creation's own record, so that its retry starts it again.

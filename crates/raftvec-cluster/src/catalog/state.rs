@@ -217,6 +217,7 @@ impl CatalogState {
                 .map(CollectionRecord::to_routing_api)
                 .collect(),
             aliases: self.extension.aliases.clone(),
+            alias_histories: self.extension.retry_records.alias_histories.clone(),
             deleting_collections: self.tombstones.keys().cloned().collect(),
         }
     }

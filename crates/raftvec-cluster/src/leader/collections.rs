@@ -298,13 +298,12 @@ fn select_voter_count(replication_factor: u32, live_node_count: usize) -> Result
     Ok(voter_count)
 }
 
-/// Clients may hold versions of a deleted collection that had the same name. No log grows by one
-/// entry each microsecond, so the Unix time in microseconds exceeds them. The catalog keeps no
-/// deleted names, but each deletion leaves a gap in the group ids. A restore starts its logs at
-/// that time instead.
+/// Clients may hold versions of a deleted collection that had the same name, or of the former
+/// collection of an alias. No log grows by one entry each microsecond, so the Unix time in
+/// microseconds exceeds them. Only the cluster's first collection needs none. A restore starts its
+/// logs at that time instead.
 fn select_version_offset(spec: &CollectionSpec, state: &CatalogState) -> u64 {
-    let assigned_id_count = state.next_group_id - state.catalog_group.id;
-    if !spec.backup_id.is_empty() || state.list_groups().count() as u64 == assigned_id_count {
+    if !spec.backup_id.is_empty() || state.next_group_id == state.catalog_group.id + 1 {
         return 0;
     }
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -222,7 +222,8 @@ impl<S: ShardMachine> ClusterNode<S> {
         })
     }
 
-    /// Changes aliases, and returns once every router's lease of the earlier ones has ended.
+    /// Changes aliases, and returns after [`raftvec_api::ALIAS_LEASE`]. From cluster version 5, the
+    /// caller must then fence the former collections.
     pub async fn update_aliases(&self, request: raftvec_api::UpdateAliasesRequest) -> Result<()> {
         request.validate()?;
         let request_id = (self.request_id).unwrap_or_else(|| Uuid::new_v4().into_bytes());
@@ -275,6 +276,19 @@ impl<S: ShardMachine> ClusterNode<S> {
             .send_to_leader(LeaderRequest::GetState, READ_RETRY_TIMEOUT)
             .await;
         result.map_err(|error| Error::unavailable(error.message))
+    }
+
+    /// Returns the `result` of a change. If that is a final refusal, it first records it under the
+    /// request id, so that no retry applies.
+    pub async fn record_refusal<T>(&self, result: Result<T>) -> Result<T> {
+        if let Some(request_id) = self.request_id
+            && let Some(refusal) = result.as_ref().err().and_then(Error::to_recordable)
+            && self.get_cluster_version() >= raftvec_api::CLUSTER_VERSION_5
+        {
+            let command = Command::RecordRefusal(request_id, Protobuf(refusal));
+            (self.send_to_leader(LeaderRequest::Execute(command), CHANGE_RETRY_TIMEOUT)).await?;
+        }
+        result
     }
 
     /// Returns the `collection_uuid` of the request's first attempt, on which every attempt acts.

@@ -27,6 +27,7 @@ const MAX_REPORTED_REFUSAL_COUNT: u64 = 1 << 20;
 
 pub struct AdminService {
     pub cluster: ClusterNode,
+    pub router: raftvec_client::Client,
 }
 
 pub async fn read_topology(
@@ -72,7 +73,23 @@ fn record_proxy_refusals(caller: &Caller, detail: &api::RefusalDetail) {
     api::RefusalCounts::PROXY.record_detail(&detail);
 }
 
+fn create_unfenced_error(error: api::Error) -> api::Error {
+    api::Error::outcome_unknown(format!(
+        "the change is committed, but some requests may not see it yet; repeat the request: {}",
+        error.message
+    ))
+}
+
 impl AdminService {
+    /// Returns once no collection that has lost one of the aliases `names` serves it.
+    async fn fence_aliases(&self, names: &[&str]) -> api::Result<()> {
+        match self.cluster.get_topology() {
+            Ok(topology) => self.router.fence_aliases(&topology, names).await,
+            // The node has not joined a cluster, so it has made no change.
+            Err(_) => Ok(()),
+        }
+    }
+
     /// Returns the request's message, and a handle that has its request id.
     fn authorize_change<T>(&self, request: Request<T>) -> api::Result<(ClusterNode, T)> {
         let value = request.metadata().get_bin(REQUEST_ID_METADATA_KEY).cloned();
@@ -154,7 +171,15 @@ impl Admin for AdminService {
         request: Request<api::CollectionSpec>,
     ) -> GrpcResult<api::Collection> {
         let (cluster, request) = self.authorize_change(request)?;
-        let collection = cluster.create_collection(request).await?;
+        let name = request.name.clone();
+        // The name may have been an alias. The second call covers a removal that the first misses.
+        self.fence_aliases(&[&name]).await?;
+        let collection = cluster
+            .record_refusal(cluster.create_collection(request).await)
+            .await?;
+        self.fence_aliases(&[&name])
+            .await
+            .map_err(create_unfenced_error)?;
         let warning = (collection.spec.as_ref()).and_then(|spec| spec.get_redundancy_warning());
         let mut response = tonic::Response::new(collection);
         if let Some(warning) = warning {
@@ -169,7 +194,10 @@ impl Admin for AdminService {
         request: Request<api::AddShardsRequest>,
     ) -> GrpcResult<api::Collection> {
         let (cluster, request) = self.authorize_change(request)?;
-        Ok(cluster.add_shards(request).await?.into())
+        Ok(cluster
+            .record_refusal(cluster.add_shards(request).await)
+            .await?
+            .into())
     }
 
     async fn delete_collection(
@@ -193,7 +221,10 @@ impl Admin for AdminService {
         request: Request<api::DrainNodeRequest>,
     ) -> GrpcResult<api::DrainNodeResponse> {
         let (cluster, request) = self.authorize_change(request)?;
-        Ok(cluster.drain_node(request).await?.into())
+        Ok(cluster
+            .record_refusal(cluster.drain_node(request).await)
+            .await?
+            .into())
     }
 
     async fn update_aliases(
@@ -201,7 +232,17 @@ impl Admin for AdminService {
         request: Request<api::UpdateAliasesRequest>,
     ) -> GrpcResult<api::UpdateAliasesResponse> {
         let (cluster, request) = self.authorize_change(request)?;
-        cluster.update_aliases(request).await?;
+        cluster
+            .record_refusal(cluster.update_aliases(request.clone()).await)
+            .await?;
+        let names = request
+            .changes
+            .iter()
+            .flat_map(|change| match &change.kind {
+                Some(api::alias_change::Kind::NewName(name)) => vec![&*change.alias, name],
+                _ => vec![&*change.alias],
+            });
+        (self.fence_aliases(&Vec::from_iter(names)).await).map_err(create_unfenced_error)?;
         Ok(api::UpdateAliasesResponse {}.into())
     }
 
@@ -210,7 +251,9 @@ impl Admin for AdminService {
         request: Request<api::ConfigurePlacementRequest>,
     ) -> GrpcResult<api::ConfigurePlacementResponse> {
         let (cluster, request) = self.authorize_change(request)?;
-        cluster.configure_placement(request).await?;
+        cluster
+            .record_refusal(cluster.configure_placement(request).await)
+            .await?;
         Ok(api::ConfigurePlacementResponse {}.into())
     }
 
@@ -221,7 +264,9 @@ impl Admin for AdminService {
         let (cluster, mut request) = self.authorize_change(request)?;
         let policy = request.policy.get_or_insert_default();
         policy.url = policy.url.parse::<raftvec_backup::BucketUrl>()?.to_string();
-        let policy = cluster.configure_backup(request).await?;
+        let policy = cluster
+            .record_refusal(cluster.configure_backup(request).await)
+            .await?;
         Ok(api::ConfigureBackupResponse { policy }.into())
     }
 
@@ -230,7 +275,10 @@ impl Admin for AdminService {
         request: Request<api::RemoveNodeRequest>,
     ) -> GrpcResult<api::RemoveNodeResponse> {
         let (cluster, request) = self.authorize_change(request)?;
-        Ok(cluster.remove_node(request).await?.into())
+        Ok(cluster
+            .record_refusal(cluster.remove_node(request).await)
+            .await?
+            .into())
     }
 
     async fn recover_cluster(

@@ -238,8 +238,10 @@ fn frees_space(request: &WriteRequest) -> bool {
         Some(Operation::Delete(_) | Operation::DeleteByFilter(_) | Operation::DeleteTenant(_)) => {
             true
         }
-        // It may accompany a delete.
-        Some(Operation::FenceSequences(_)) => true,
+        // These store no item, and may accompany a delete or a switch to another collection.
+        Some(
+            Operation::FenceSequences(_) | Operation::FenceAliases(_) | Operation::FetchResult(_),
+        ) => true,
         // A move must be able to start, end and abort. Only its imports add rows.
         Some(Operation::MoveTenant(_)) => true,
         Some(Operation::MoveStep(step)) => {

@@ -74,6 +74,8 @@ pub fn adds_data(operation: &Operation) -> bool {
             | Operation::DeleteTenant(_)
             | Operation::RecordRefusal(_)
             | Operation::FenceSequences(_)
+            | Operation::FenceAliases(_)
+            | Operation::FetchResult(_)
             | Operation::MoveTenant(_)
             | Operation::ChangeGeneration(_)
             | Operation::ChangePayloadIndex(_)

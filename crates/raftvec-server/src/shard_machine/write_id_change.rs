@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use raftvec_api::ShardCommand;
 use raftvec_api::shard_command::Kind;
+use raftvec_api::write_request::Operation;
 use raftvec_cluster::WriteIdChange;
 
 /// Returns what `command` would change in the deduplication table.
@@ -14,6 +15,9 @@ pub fn decode_write_id_change(command: Bytes) -> Option<WriteIdChange> {
         Kind::ExpireClientsThroughIndex(index) => return Some(WriteIdChange::Expiry(index)),
         _ => return None,
     };
+    if let Some(Operation::FetchResult(_) | Operation::FenceSequences(_)) = request.operation {
+        return None;
+    }
     let (target, write_id) = request.target.zip(request.write_id)?;
     Some(WriteIdChange::from_write(
         (

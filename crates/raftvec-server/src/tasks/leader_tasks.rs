@@ -4,14 +4,17 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftvec_api::write_request::Operation;
+use raftvec_api::{FenceAliases, WriteRequest, shard_command};
 use raftvec_cluster::ReplicaScan;
 
-use crate::proposals::{list_led_shards, propose_expiry, propose_noop};
+use crate::proposals::{list_led_shards, propose_command, propose_expiry, propose_noop};
 use crate::write::write_driver::resume_bulk_writes;
 use crate::{ClusterNode, ShardReplica};
 
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const ALIAS_FENCE_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// A deduplication record is kept for at least this many intervals after its client's last write.
 const RETAINED_SAMPLE_COUNT: usize = 15;
@@ -22,6 +25,7 @@ pub async fn run_leader_tasks(cluster: ClusterNode) {
         expire_clients(&cluster),
         advance_compaction(&cluster),
         resume_bulk_writes(&cluster),
+        fence_former_aliases(&cluster),
         expire_announcements(&cluster)
     );
 }
@@ -93,6 +97,35 @@ async fn advance_compaction(cluster: &ClusterNode) {
                 || store.get_format_version() < cluster.get_cluster_version()
             {
                 propose_noop(&shard).await;
+            }
+        }
+    }
+}
+
+/// Finishes the change of an alias whose request was interrupted, or whose fence an override has lost.
+async fn fence_former_aliases(cluster: &ClusterNode) {
+    let mut scan = ReplicaScan::new(cluster);
+    loop {
+        tokio::time::sleep(ALIAS_FENCE_INTERVAL).await;
+        let topology = cluster.get_topology().unwrap_or_default();
+        let mut versions = HashMap::new();
+        for former in (topology.alias_histories.values()).flat_map(|history| &history.collections) {
+            let version = versions.entry(&former.uuid).or_default();
+            *version = former.topology_version.max(*version);
+        }
+        if versions.is_empty() {
+            continue;
+        }
+        for shard in scan.list_led_shards() {
+            if let Some(&topology_version) = versions.get(&shard.collection.uuid)
+                && topology_version > shard.machine.shard.get_min_alias_version()
+            {
+                let request = WriteRequest {
+                    operation: Some(Operation::FenceAliases(FenceAliases { topology_version })),
+                    ..WriteRequest::default()
+                };
+                // The next round repeats a failed proposal.
+                _ = propose_command(&shard, shard_command::Kind::Write(request)).await;
             }
         }
     }

@@ -34,6 +34,10 @@ pub async fn propose_write(
     scheduler: &Scheduler,
     mut request: WriteRequest,
 ) -> Result<WriteResponse> {
+    // A fence applies under any layout, so it is never stale.
+    if (request.operation.as_ref()).is_some_and(|operation| operation.is_fence()) {
+        return propose_command(shard, Kind::Write(request)).await;
+    }
     shard.machine.shard.clear_stale_write(&mut request);
     if (request.operation.as_ref())
         .is_some_and(|operation| shard.machine.shard.needs_plan(operation))

@@ -147,10 +147,18 @@ impl State {
         request: &WriteRequest,
         plan: Option<&WritePlan>,
     ) -> Result<Bytes> {
-        if let Some(Operation::FenceSequences(_)) = request.operation {
-            self.fence_sequences(request)?;
+        if let Some(operation) = (request.operation.as_ref()).filter(|known| known.is_fence()) {
+            match operation {
+                Operation::FenceAliases(fence) => {
+                    self.view.min_alias_version =
+                        self.view.min_alias_version.max(fence.topology_version);
+                }
+                _ => self.fence_sequences(request)?,
+            }
             return Ok(encode_result(Ok(self.create_response())));
         }
+        // A recorded result would make the router send the write's other parts to this collection.
+        self.view.check_alias(request.target.as_ref())?;
         // This includes a retry of the bulk write itself, whose result is not final.
         self.view.check_no_bulk_write(get_tenant(&request.target))?;
         let write_id = request.write_id.as_ref();
@@ -171,7 +179,13 @@ impl State {
                 if self.view.format_version >= raftvec_api::CLUSTER_VERSION_5 {
                     self.fence_sequences(request)?;
                 }
+                self.view.check_result_is_current(request, &result)?;
                 Ok(mark_duplicate(request, result))
+            }
+            Admission::New(_) if let Some(Operation::FetchResult(_)) = request.operation => {
+                Err(self
+                    .view
+                    .create_missing_result_error(request.target.as_ref()))
             }
             Admission::New(client_id) => {
                 self.view.check_quarantine(request)?;
@@ -357,7 +371,9 @@ impl State {
                     "another shard has refused this write; use a new Idempotency-Key or write id",
                 )));
             }
-            Operation::FenceSequences(_) => 0,
+            Operation::FenceSequences(_)
+            | Operation::FenceAliases(_)
+            | Operation::FetchResult(_) => 0,
             Operation::CreateTenant(creation) => {
                 self.view.create_incarnation(tenant, creation.incarnation);
                 0
@@ -439,13 +455,19 @@ fn encode_result(result: Result<WriteResponse>) -> Bytes {
     ShardCommandResult { kind }.encode_to_vec().into()
 }
 
+/// Returns `None` for the recorded `result` of a refused write.
+fn decode_response(result: &Bytes) -> Option<WriteResponse> {
+    match ShardCommandResult::decode(result.clone()).ok()?.kind? {
+        shard_command_result::Kind::Applied(response) => Some(response),
+        shard_command_result::Kind::Refused(_) => None,
+    }
+}
+
 /// Sets [`WriteResponse::is_duplicate`] in the recorded `result` of a change for all tenants.
 fn mark_duplicate(request: &WriteRequest, result: Bytes) -> Bytes {
     if get_tenant(&request.target).is_empty()
         && (request.operation.as_ref()).is_some_and(Operation::changes_schema)
-        && let Ok(ShardCommandResult {
-            kind: Some(shard_command_result::Kind::Applied(response)),
-        }) = ShardCommandResult::decode(result.clone())
+        && let Some(response) = decode_response(&result)
     {
         return encode_result(Ok(WriteResponse {
             is_duplicate: true,

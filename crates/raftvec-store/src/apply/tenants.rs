@@ -1,28 +1,70 @@
 //! Creates and declares tenants, and sets whether they must be created.
 
-use raftvec_api::sharding::get_initial_layout;
+use bytes::Bytes;
+use raftvec_api::sharding::{get_initial_layout, get_tenant};
 use raftvec_api::write_request::Operation;
 use raftvec_api::{
     CLUSTER_VERSION_3, CLUSTER_VERSION_4, DeclareTenant, DeleteTenant, Error, MergeDeletedTenant,
-    MoveTenant, Result, TenantLayout, TenantMove, TenantMoveState, TenantPolicy,
+    MoveTenant, Result, TenantLayout, TenantMove, TenantMoveState, TenantPolicy, WriteRequest,
 };
 
 use crate::tenant::{Declaration, Tenant};
 use crate::view::View;
 
 impl View {
+    /// Gives the tenant a record without a deletion mark, and changes nothing else.
     pub(crate) fn create_tenant(&mut self, name: &str) {
-        self.create_incarnation(name, None);
+        let mut tenant = self.get_tenant(name).into_owned();
+        tenant.extension.is_deleted = false;
+        self.tenants.insert(name, tenant);
     }
 
     /// See [`raftvec_api::CreateTenant::incarnation`].
     pub(super) fn create_incarnation(&mut self, name: &str, incarnation: Option<u32>) {
         let mut tenant = self.get_tenant(name).into_owned();
         if incarnation.is_none_or(|incarnation| incarnation > tenant.extension.incarnation) {
+            if tenant.extension.is_deleted && self.format_version >= raftvec_api::CLUSTER_VERSION_5
+            {
+                tenant.extension.recreation_index = self.applied_index;
+                for (coverage, generation) in tenant.coverages.iter_mut().zip(&self.generations) {
+                    coverage.is_active = generation.metadata.is_active_by_default;
+                }
+            }
             clear_deletion_mark(&mut tenant, self.format_version);
             tenant.extension.incarnation = incarnation.unwrap_or(tenant.extension.incarnation);
         }
         self.tenants.insert(name, tenant);
+    }
+
+    /// Refuses the retry of an upsert whose recorded `result` precedes the tenant's recreation. A caller
+    /// that refills the tenant under its earlier ids would otherwise lose those writes without an error.
+    pub(super) fn check_result_is_current(
+        &self,
+        request: &WriteRequest,
+        result: &Bytes,
+    ) -> Result<()> {
+        let name = get_tenant(&request.target);
+        let recreation_index = self.get_tenant(name).extension.recreation_index;
+        if recreation_index > 0
+            && let Some(Operation::Upsert(_) | Operation::ConditionalUpsert(_)) = request.operation
+            && request
+                .write_id
+                .as_ref()
+                .is_some_and(|id| !id.is_allocated())
+            && let Some(response) = super::decode_response(result)
+            && let Some(&index) = response
+                .token
+                .unwrap_or_default()
+                .positions
+                .get(&self.config.shard_index)
+            && index < recreation_index
+        {
+            return Err(Error::failed_precondition(format!(
+                "the idempotency key or write_id was used before tenant {name:?} was deleted and \
+                 created again; use a new one"
+            )));
+        }
+        Ok(())
     }
 
     /// Returns whether `operation` finishes the deletion of an earlier incarnation of the tenant.

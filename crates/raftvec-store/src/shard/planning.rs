@@ -80,6 +80,11 @@ impl Shard {
         self.published_view.load().has_bulk_write(tenant_name)
     }
 
+    /// Returns the greatest [`raftvec_api::FenceAliases::topology_version`] that has applied, or 0.
+    pub fn get_min_alias_version(&self) -> u64 {
+        self.published_view.load().min_alias_version
+    }
+
     /// Lists the tenants whose bulk write is a payload edit, each with the fraction that remains.
     pub fn list_bulk_edits(&self) -> Vec<(String, f64)> {
         let view = self.published_view.load();

@@ -120,6 +120,8 @@ pub(super) struct State {
     pub absence_markers: Vec<TenantMarkers>,
     #[prost(message, repeated, tag = "75")]
     pub replacements: Vec<Replacement>,
+    #[prost(uint64, tag = "76")]
+    pub min_alias_version: u64,
     #[prost(uint32, tag = "13")]
     pub last_tenant_id: u32,
     #[prost(uint64, tag = "14")]
@@ -229,6 +231,8 @@ pub(super) struct Tenant {
     pub earlier_erasure: std::collections::BTreeMap<u32, u64>,
     #[prost(uint32, tag = "75")]
     pub incarnation: u32,
+    #[prost(uint64, tag = "76")]
+    pub recreation_index: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

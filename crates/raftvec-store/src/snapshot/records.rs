@@ -36,6 +36,7 @@ pub(super) fn encode_tenant(name: &str, tenant: Option<&Tenant>) -> messages::Te
         erasure_position: tenant.extension.erasures.position,
         earlier_erasure: tenant.extension.erasures.copy_earlier(),
         incarnation: tenant.extension.incarnation,
+        recreation_index: tenant.extension.recreation_index,
         bulk_write: tenant.extension.bulk_write.clone().map(encode_bulk_write),
     }
 }
@@ -66,6 +67,7 @@ pub(super) fn decode_tenant(tenant: messages::Tenant) -> ParseResult<Option<Tena
                 tenant.earlier_erasure,
             ),
             incarnation: tenant.incarnation,
+            recreation_index: tenant.recreation_index,
             bulk_write: bulk_write.transpose()?,
         },
     }))

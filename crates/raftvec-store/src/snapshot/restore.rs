@@ -140,6 +140,7 @@ impl SnapshotLoader<'_> {
             sparse_indexes: SparseIndexes::new(self.config.spec.sparse_fields.len()),
             purge: Default::default(),
             absence_markers: stored.absence_markers.clone(),
+            min_alias_version: stored.min_alias_version,
             applied_replacements: stored.applied_replacements.clone(),
             earlier_views: list_bulk_writes(&tenants),
             tenants,

@@ -74,6 +74,7 @@ impl CapturedSnapshot {
         // The source may have had later writes to the marked ids.
         self.view.absence_markers.clear();
         self.view.applied_replacements.clear();
+        self.view.min_alias_version = 0;
         self.saved_state = Arc::default();
         self
     }
@@ -252,6 +253,7 @@ impl SnapshotWriter<'_> {
             indexed_keys: view.indexed_keys,
             clients,
             absence_markers: view.absence_markers,
+            min_alias_version: view.min_alias_version,
             applied_replacements: view.applied_replacements,
             format_version: view.format_version,
             last_override: view.last_override,

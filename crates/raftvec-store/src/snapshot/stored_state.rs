@@ -39,6 +39,7 @@ pub(super) struct StoredState {
     pub applied_replacements: AppliedReplacements,
     pub placements: Placements,
     pub has_explicit_tenants: bool,
+    pub min_alias_version: u64,
     pub last_override: OverrideRecord,
     pub quarantines: Arc<ShardQuarantines>,
 }
@@ -107,6 +108,7 @@ impl StoredState {
             last_tenant_id: self.tenants.last_id,
             expired_client_index: self.clients.expired_index,
             has_explicit_tenants: self.has_explicit_tenants,
+            min_alias_version: self.min_alias_version,
             quarantines: Some((*self.quarantines).clone())
                 .filter(|known| *known != ShardQuarantines::default()),
             last_override: Some(messages::Override {
@@ -179,6 +181,7 @@ impl StoredState {
             },
             placements: self.placements,
             has_explicit_tenants: delta.has_explicit_tenants,
+            min_alias_version: delta.min_alias_version,
             quarantines: Arc::new(delta.quarantines.unwrap_or_default()),
             last_override: OverrideRecord {
                 epoch: last_override.epoch,

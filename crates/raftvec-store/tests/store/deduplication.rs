@@ -236,3 +236,38 @@ fn retry_records_the_sequences_that_its_first_attempt_had_not_abandoned() {
     assert_eq!(error.code(), ErrorCode::OutcomeUnknown);
     assert_eq!(replica.count_items(None), Ok(0));
 }
+
+#[test]
+fn fenced_shard_refuses_an_earlier_alias_after_a_restart_and_records_nothing() {
+    let mut replica = Replica::new(&["a"]);
+    replica.write(Write::FenceAliases(FenceAliases {
+        topology_version: 7,
+    }));
+    let mut replica = replica.save_and_restore();
+    for (topology_version, is_confirmed, is_refused) in
+        [(6, false, true), (6, true, false), (7, false, false)]
+    {
+        let mut request = replica.create_request(upsert_ids([1], &["a"]), create_id(1, 1, 1, 0));
+        let route = request
+            .target
+            .as_mut()
+            .and_then(|target| target.route.as_mut());
+        route.unwrap().alias = Some(Box::new(AliasRoute {
+            topology_version,
+            is_confirmed,
+            ..AliasRoute::default()
+        }));
+        let read_result = replica.shard.read(&ReadRequest {
+            target: request.target.clone(),
+            operation: Some(Read::Count(Count::default())),
+            ..ReadRequest::default()
+        });
+        let write_result =
+            replica.apply_command(encode_command(shard_command::Kind::Write(request)));
+        let errors = [read_result.err(), write_result.err()];
+        assert_eq!(
+            errors.map(|error| error.map(|error| error.is_alias_outdated)),
+            [is_refused.then_some(true); 2]
+        );
+    }
+}

@@ -207,3 +207,17 @@ fn tenant_policy_and_deletion_survive_a_restore() {
         assert_eq!(replica.write(upsert_ids([1], &["a"])), 1);
     }
 }
+
+#[test]
+fn recreated_tenant_has_the_default_activations() {
+    let mut replica = Replica::new(&["v1"]);
+    (replica.select_tenant("")).write(change_generation(Change::Add(create_spec("v2"))));
+    (replica.select_tenant(TENANT)).write(upsert_ids([1], &["v1", "v2"]));
+    replica.write(change_generation(Change::Activate("v2".into())));
+    replica.write(Write::DeleteTenant(DeleteTenant {
+        prevents_revival: true,
+        ..DeleteTenant::default()
+    }));
+    replica.write(Write::CreateTenant(CreateTenant::default()));
+    assert_eq!(replica.write(upsert_ids([1], &["v1"])), 1);
+}

@@ -87,3 +87,100 @@ async fn lookup_by_another_name_of_the_collection_excludes_the_example() {
         );
     }
 }
+
+#[tokio::test]
+async fn keyed_retry_after_a_switch_does_not_apply_to_the_new_collection() {
+    let api = Api::start().await;
+    for name in ["blue", "green"] {
+        let configuration = json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 2});
+        api.call(&format!("PUT /collections/{name}"), configuration)
+            .await;
+    }
+    let send_upsert = |node_index, key| {
+        let body = json!({"points": build_points(0..10)});
+        let request = api.build_request(node_index, "PUT /collections/live/points", body);
+        send_request(request.header("idempotency-key", key))
+    };
+    switch_alias(&api, "blue").await;
+    let first_result = send_upsert(1, "first").await.get_result();
+    switch_alias(&api, "green").await;
+    for node_index in [1, 2] {
+        assert_eq!(
+            send_upsert(node_index, "first").await.get_result(),
+            first_result
+        );
+    }
+    api.call("DELETE /collections/blue", "").await;
+    (send_upsert(1, "first").await).assert_error(409, &["deleted collection", "blue"]);
+    assert_eq!(count_points(&api, 0, "green").await, 0);
+    send_upsert(1, "second").await.get_result();
+    assert_eq!(count_points(&api, 0, "green").await, 10);
+}
+
+#[tokio::test]
+async fn write_reaches_a_new_collection_that_has_the_name_of_an_alias_whose_removal_is_running() {
+    let api = Api::start().await;
+    create_collection(&api, "blue").await;
+    switch_alias(&api, "blue").await;
+    assert_eq!(count_points(&api, 2, "live").await, 0);
+    let actions = json!({"actions": [{"delete_alias": {"alias_name": "live"}}]});
+    let write_to_successor = async {
+        let check_removal = || async {
+            let result = call_node(&api, 0, "GET /aliases", json!({})).await;
+            anyhow::ensure!(result["aliases"] == json!([]));
+            Ok(())
+        };
+        wait_until(Duration::from_mins(2), check_removal)
+            .await
+            .unwrap();
+        let configuration = json!({"vectors": {"size": 2, "distance": "Dot"}});
+        call_node(&api, 0, "PUT /collections/live", configuration).await;
+        let body = json!({"points": build_points(0..1)});
+        call_node(&api, 2, "PUT /collections/live/points", body).await;
+    };
+    tokio::join!(
+        call_node(&api, 1, "POST /collections/aliases", actions),
+        write_to_successor
+    );
+    assert_eq!(count_points(&api, 0, "blue").await, 0);
+    assert_eq!(count_points(&api, 0, "live").await, 1);
+}
+
+#[tokio::test]
+async fn version_from_the_former_collection_does_not_match_an_item_of_the_new_one() {
+    let api = Api::start().await;
+    let mut versions = Vec::new();
+    for name in ["blue", "green"] {
+        create_collection(&api, name).await;
+        let mut collection_versions = std::collections::BTreeSet::new();
+        for _ in 0..20 {
+            let route = format!("PUT /collections/{name}/points");
+            api.call(&route, json!({"points": build_points(0..1)}))
+                .await;
+            let route = format!("POST /collections/{name}/points/query");
+            let result = api.call(&route, json!({"query": [1, 0]})).await;
+            collection_versions.insert(result["points"][0]["version"].as_u64().unwrap());
+        }
+        versions.push(collection_versions);
+    }
+    assert!(versions[0].is_disjoint(&versions[1]), "{versions:?}");
+}
+
+#[tokio::test]
+async fn keyed_retry_is_refused_after_the_name_of_its_deleted_collection_has_become_an_alias() {
+    let api = Api::start().await;
+    for name in ["live", "green"] {
+        create_collection(&api, name).await;
+    }
+    let send_upsert = || {
+        let body = json!({"points": build_points(0..1)});
+        let request = api.build_request(1, "PUT /collections/live/points", body);
+        send_request(request.header("idempotency-key", "1"))
+    };
+    send_upsert().await.get_result();
+    api.call("DELETE /collections/live", "").await;
+    switch_alias(&api, "green").await;
+    send_upsert()
+        .await
+        .assert_error(409, &["deleted collection"]);
+}

@@ -293,3 +293,52 @@ async fn keyed_writes_do_not_need_the_voters_of_a_deleted_collection() {
     api.cluster.nodes[2].kill().unwrap();
     assert_only_new_keys_apply(&api, &bodies).await;
 }
+
+#[tokio::test]
+async fn refused_keyed_creation_stays_refused_after_the_name_is_free() {
+    let api = Api::start_with_collection(build_configuration("Dot")).await;
+    let send_creation = |node_index| {
+        let request =
+            api.build_request(node_index, "PUT /collections/c", build_configuration("Dot"));
+        send_request(request.header("idempotency-key", "1"))
+    };
+    send_creation(0)
+        .await
+        .assert_error(409, &["already exists"]);
+    api.call("DELETE /collections/c", "").await;
+    send_creation(1)
+        .await
+        .assert_error(409, &["already exists"]);
+    assert_eq!(
+        api.call("GET /collections/c/exists", "").await["exists"],
+        false
+    );
+}
+
+#[tokio::test]
+async fn refill_of_a_recreated_tenant_under_an_earlier_key_is_refused() {
+    let vectors = json!({"size": 2, "distance": "Dot"});
+    let api =
+        Api::start_with_collection(json!({"vectors": vectors, "sharding_method": "custom"})).await;
+    let send_upsert = |key| {
+        let body = json!({"shard_key": "acme", "points": build_points(0..9)});
+        let request = api.build_request(0, "PUT /collections/c/points", body);
+        send_request(request.header("idempotency-key", key))
+    };
+    send_upsert("first").await.get_result();
+    for route in [
+        "POST /collections/c/shards/delete",
+        "PUT /collections/c/shards",
+    ] {
+        api.call(route, json!({"shard_key": "acme"})).await;
+    }
+    send_upsert("first")
+        .await
+        .assert_error(409, &["deleted", "acme"]);
+    for _ in 0..2 {
+        assert_eq!(
+            send_upsert("second").await.get_result()["affected_count"],
+            9
+        );
+    }
+}

@@ -150,7 +150,7 @@ impl Writer<'_> {
     ///
     /// A retry gets the recorded responses, and so reaches the shards of the first attempt. With the
     /// router's shard count, it would apply again on a shard that has adopted a later schema.
-    async fn write_shards_with_schema(
+    pub(crate) async fn write_shards_with_schema(
         &self,
         operation: &WriteOperation,
         required_generations: &[String],

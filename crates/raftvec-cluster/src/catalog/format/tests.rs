@@ -73,6 +73,8 @@ fn create_state(cluster_version: u32) -> CatalogState {
             demotion_epochs: [(13, 14)].into(),
             new_shards: [(uuid, vec![moving_group])].into(),
             retry_records: RetryRecords {
+                alias_histories: Default::default(),
+                refusals: Default::default(),
                 requests: [([15; 16], request)].into(),
                 deleted_shards: [("d".into(), vec![deleted_shard])].into(),
             },
