@@ -13,13 +13,6 @@ use crate::{Error, ReadRequest, SessionToken};
 
 const VERSION_PREFIX: &str = "v1.";
 
-/// Follows a [`SessionToken`] in its text form. A decoder of that message skips the field.
-#[derive(Message)]
-struct TokenExtension {
-    #[prost(message, repeated, tag = "15")]
-    other_tokens: Vec<SessionToken>,
-}
-
 /// Without a checksum, a truncated or altered token could name an earlier position.
 fn compute_checksum(message: &[u8]) -> [u8; 4] {
     (xxh3_64(message) as u32).to_le_bytes()
@@ -39,6 +32,7 @@ impl SessionToken {
         Self {
             collection_uuid: collection_uuid.into(),
             positions: [(shard_index, log_index)].into(),
+            other_tokens: Vec::new(),
         }
     }
 
@@ -62,21 +56,7 @@ impl SessionToken {
         advance_positions(&mut self.positions, &other.positions);
     }
 
-    /// Returns the text form, which also carries the session's tokens of other collections.
-    pub fn format_with_other_tokens(&self, other_tokens: Vec<Self>) -> String {
-        let mut bytes = self.encode_to_vec();
-        bytes.extend(TokenExtension { other_tokens }.encode_to_vec());
-        bytes.extend(compute_checksum(&bytes));
-        format!("{VERSION_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
-    }
-
-    /// Reverses [`Self::format_with_other_tokens`].
-    pub fn parse_with_other_tokens(text: &str) -> Result<(Self, Vec<Self>), Error> {
-        Self::parse_text(text)
-            .ok_or_else(|| Error::invalid_argument(format!("session token {text:?} is malformed")))
-    }
-
-    fn parse_text(text: &str) -> Option<(Self, Vec<Self>)> {
+    fn parse_text(text: &str) -> Option<Self> {
         let bytes = URL_SAFE_NO_PAD
             .decode(text.strip_prefix(VERSION_PREFIX)?)
             .ok()?;
@@ -84,8 +64,7 @@ impl SessionToken {
         if *checksum != compute_checksum(message) {
             return None;
         }
-        let extension = TokenExtension::decode(message).ok()?;
-        Some((Self::decode(message).ok()?, extension.other_tokens))
+        Self::decode(message).ok()
     }
 }
 
@@ -117,7 +96,13 @@ impl ReadRequest {
 
 impl fmt::Display for SessionToken {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.format_with_other_tokens(Vec::new()))
+        let mut bytes = self.encode_to_vec();
+        bytes.extend(compute_checksum(&bytes));
+        write!(
+            formatter,
+            "{VERSION_PREFIX}{}",
+            URL_SAFE_NO_PAD.encode(bytes)
+        )
     }
 }
 
@@ -125,7 +110,8 @@ impl FromStr for SessionToken {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        Self::parse_with_other_tokens(text).map(|(token, _)| token)
+        Self::parse_text(text)
+            .ok_or_else(|| Error::invalid_argument(format!("session token {text:?} is malformed")))
     }
 }
 

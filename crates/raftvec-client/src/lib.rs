@@ -25,6 +25,7 @@
 // - attempts: one request to one shard, with hedges and retries.
 // - read: a read across shards.
 // - write: a write or a schema change across shards.
+// - session_tokens: the positions that a session has observed.
 // - client: the stateless entry points.
 // - admin, request_scope, session, shard_caller: the interfaces on top of the client.
 mod admin;
@@ -37,6 +38,7 @@ mod replicas;
 mod request_scope;
 mod routing;
 mod session;
+mod session_tokens;
 mod shard_caller;
 mod transport;
 mod write;

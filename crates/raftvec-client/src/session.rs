@@ -22,6 +22,7 @@ use crate::read::merge::{
     extract_count, extract_description, extract_ordered_items, extract_page, extract_query_result,
     extract_value_counts,
 };
+use crate::session_tokens::SessionTokens;
 use crate::{Client, PinnedViews, RequestOptions, RequestScope};
 
 /// Sends its token with every read, and advances it with every response and error. A read therefore sees
@@ -39,10 +40,7 @@ pub struct Session {
     has_linearizable_reads: bool,
     /// See [`Self::with_session_reads_of`].
     session_read_uuid: Option<Arc<str>>,
-    /// One for each collection UUID, until a response shows which collection is the current one.
-    tokens: Arc<Mutex<Vec<SessionToken>>>,
-    /// See [`Self::with_retained_tokens`].
-    retained_tokens: Arc<[SessionToken]>,
+    tokens: Arc<Mutex<SessionTokens>>,
 }
 
 impl Client {
@@ -66,7 +64,6 @@ impl Session {
             has_linearizable_reads: false,
             session_read_uuid: None,
             tokens: Arc::default(),
-            retained_tokens: Arc::default(),
         }
     }
 
@@ -172,15 +169,6 @@ impl Session {
         session
     }
 
-    /// Returns a copy that merges one of `tokens` into each later token of the same collection.
-    /// Until then they have no effect, so they may be of any collections.
-    #[must_use]
-    pub fn with_retained_tokens(&self, tokens: Vec<SessionToken>) -> Self {
-        let mut session = self.clone();
-        session.retained_tokens = tokens.into();
-        session
-    }
-
     /// Returns the session's tenant, which is empty if it has none.
     pub fn get_tenant(&self) -> &str {
         &self.target.tenant
@@ -207,21 +195,18 @@ impl Session {
 
     /// Returns the token, which lets another process continue the session.
     pub fn get_token(&self) -> Option<SessionToken> {
-        match &self.tokens.lock()[..] {
-            [] => None,
-            [token] => Some(token.clone()),
-            _ => Some(SessionToken::for_linearizable_reads()),
-        }
+        self.tokens.lock().build_token()
     }
 
     /// Returns the tokens that the next read sends.
     pub fn list_read_tokens(&self) -> Vec<SessionToken> {
         let tokens = self.tokens.lock();
+        let tokens = tokens.get_read_tokens().unwrap_or_default();
         let has_foreign_token = (self.session_read_uuid.as_deref())
             .is_some_and(|uuid| tokens.iter().any(|token| token.collection_uuid != uuid));
         match self.has_linearizable_reads || has_foreign_token {
             true => Vec::new(),
-            false => tokens.clone(),
+            false => tokens.to_vec(),
         }
     }
 
@@ -233,18 +218,16 @@ impl Session {
 
     /// Makes later reads see everything that `token` covers.
     pub fn merge_token(&self, token: &SessionToken) {
-        let mut tokens = self.tokens.lock();
-        let index = tokens
-            .iter()
-            .position(|known| known.collection_uuid == token.collection_uuid);
-        let mut merged = index.map_or_else(|| token.clone(), |index| tokens.remove(index));
-        merged.merge(token);
-        for retained in &*self.retained_tokens {
-            if retained.collection_uuid == token.collection_uuid {
-                merged.merge(retained);
-            }
+        self.tokens.lock().merge_token(token);
+    }
+
+    /// Like [`Self::merge_token`], for a token that says nothing about which collection the session's
+    /// name stands for.
+    pub fn merge_other_token(&self, token: &SessionToken) {
+        match token.positions.is_empty() {
+            true => self.invalidate_token(),
+            false => self.tokens.lock().retain_token(token),
         }
-        tokens.push(merged);
     }
 
     /// Inserts or replaces whole items.
@@ -492,8 +475,7 @@ impl Session {
     }
 
     fn list_collection_uuids(&self) -> Vec<String> {
-        let tokens = self.tokens.lock();
-        Vec::from_iter(tokens.iter().map(|token| token.collection_uuid.clone()))
+        self.tokens.lock().list_current_uuids()
     }
 
     /// An error reveals state too, such as the absence of an item. A response also shows that its
@@ -511,11 +493,9 @@ impl Session {
         match token {
             Some(token) if token.positions.is_empty() => self.invalidate_token(),
             Some(token) => {
-                self.merge_token(token);
-                self.tokens.lock().retain(|known| {
-                    known.collection_uuid == token.collection_uuid
-                        || !earlier_uuids.contains(&known.collection_uuid)
-                });
+                let mut tokens = self.tokens.lock();
+                tokens.merge_token(token);
+                tokens.confirm_collection(&token.collection_uuid, earlier_uuids);
             }
             None => {}
         }

@@ -15,7 +15,11 @@ async fn absent_collection_invalidates_the_token() {
     assert_eq!(error.code(), ErrorCode::NotFound);
     let expected_token = Some(SessionToken::for_linearizable_reads());
     assert_eq!(error.token.map(|token| *token), expected_token);
-    assert_eq!(session.get_token(), expected_token);
+    let expected_token = SessionToken {
+        other_tokens: vec![SessionToken::new(UUID, 0, LOG_INDEX)],
+        ..SessionToken::for_linearizable_reads()
+    };
+    assert_eq!(session.get_token(), Some(expected_token));
 }
 
 #[tokio::test(start_paused = true)]

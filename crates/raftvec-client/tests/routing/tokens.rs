@@ -43,3 +43,29 @@ async fn truncated_error_token_is_replaced_by_current_positions() {
     let positions = session.get_token().unwrap().positions;
     assert_eq!(positions, [(0, LOG_INDEX), (1, LOG_INDEX)].into());
 }
+
+#[tokio::test(start_paused = true)]
+async fn position_survives_the_sessions_of_other_collections_and_their_text_form() {
+    const OWN_POSITION: u64 = LOG_INDEX + 100;
+    for other_count in [1, 16, 17] {
+        let mut text = SessionToken::new(UUID, 0, OWN_POSITION).to_string();
+        for index in 0..other_count {
+            let cluster = MockCluster::new(1);
+            cluster.topology.lock().collections[0].uuid = format!("other{index}");
+            let (_, session) = cluster.open_session();
+            session.merge_token(&text.parse().unwrap());
+            session.count(None).await.unwrap();
+            text = session.get_token().unwrap().to_string();
+        }
+        // Each response has an older position, as that of a moved tenant's dependency is.
+        let (cluster, session) = MockCluster::new(1).open_session();
+        session.merge_token(&text.parse().unwrap());
+        for _ in 0..2 {
+            session.count(None).await.unwrap();
+        }
+        let reads = cluster.reads.lock();
+        let positions = (reads.iter()).map(|call| call.request.get_token_position(UUID, 0));
+        let expected_position = (other_count <= 16).then_some(OWN_POSITION);
+        assert_eq!(Vec::from_iter(positions), [None, expected_position]);
+    }
+}

@@ -287,11 +287,10 @@ async fn session_with_too_many_collections_keeps_linearizable_reads() {
         let request = api.build_request(0, COUNT, json!({}));
         let reply = send_request(request.header(SESSION, &header)).await;
         reply.get_result();
-        let (mut token, other_tokens) =
-            SessionToken::parse_with_other_tokens(reply.get_header(SESSION)).unwrap();
-        assert_eq!(other_tokens, [SessionToken::for_linearizable_reads()]);
+        let mut token: SessionToken = reply.get_header(SESSION).parse().unwrap();
+        assert_eq!(token.other_tokens, [SessionToken::for_linearizable_reads()]);
         // A session read would never reach this position.
         token.positions.insert(0, 1 << 40);
-        header = token.format_with_other_tokens(other_tokens);
+        header = token.to_string();
     }
 }

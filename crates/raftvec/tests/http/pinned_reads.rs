@@ -275,9 +275,9 @@ async fn token_covers_what_a_lookup_has_read() {
     let api = Api::start_with_collection(configuration.clone()).await;
     api.call("PUT /collections/d", configuration).await;
     let parse_tokens = |reply: &Reply| {
-        let header = reply.get_header("x-raftvec-session");
-        let (token, others) = raftvec_api::SessionToken::parse_with_other_tokens(header).unwrap();
-        [vec![token], others].concat()
+        let token: raftvec_api::SessionToken =
+            reply.get_header("x-raftvec-session").parse().unwrap();
+        [vec![token.clone()], token.other_tokens].concat()
     };
     for (collection, tenant) in ["c", "d"]
         .into_iter()
