@@ -105,7 +105,7 @@ def test_cursor_pages_list_equal_scores_once(http: httpx.Client, path: str) -> N
     ids: list[int] = []
     while hits := get_result(http.post(f"{path}/points/query", json=body))["points"]:
         ids += [hit["id"] for hit in hits]
-        body["search_after"] = {"id": hits[-1]["id"], "score": hits[-1]["score"]}
+        body["search_after"] = {key: hits[-1][key] for key in ("id", "score", "statistics")}
     assert ids == list(range(10, 70))
 
 
