@@ -221,7 +221,7 @@ class HandoverClient(CheckingClient):
                 return
             for hit in list_hits(response):
                 ids.append(hit["id"])
-                cursor = {"score": hit["score"], "id": hit["id"]}
+                cursor = {key: hit[key] for key in ("score", "id", "statistics") if key in hit}
         self.record_check(name, ids, is_valid=ids == list(range(PASSAGE_COUNT)))
 
     async def run_queries(self) -> None:
