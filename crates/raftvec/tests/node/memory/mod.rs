@@ -4,6 +4,7 @@ mod backup_streams;
 mod connections;
 mod pipelined_reads;
 mod quarantine;
+mod random_load;
 mod replay;
 mod requests;
 mod resource_limit;

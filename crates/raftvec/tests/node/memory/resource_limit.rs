@@ -16,7 +16,7 @@ const SHARD_COUNT: u32 = 24;
 const ITEM_COUNT: u64 = 500;
 
 /// Sets the `RLIMIT_DATA` of the node's later processes from their start.
-fn set_initial_data_limit(node: &mut LocalNode) -> Result<()> {
+pub(super) fn set_initial_data_limit(node: &mut LocalNode) -> Result<()> {
     node.binary = node.log_path.with_extension("sh");
     let limit_kib = DATA_LIMIT_BYTES >> 10;
     let script = format!("#!/bin/sh\nulimit -d {limit_kib} && exec '{BINARY}' \"$@\"\n");
