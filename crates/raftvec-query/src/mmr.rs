@@ -1,11 +1,17 @@
 //! Maximal marginal relevance: selects hits that are near the query but not near each other.
 
-use raftvec_api::Metric;
+use std::time::Instant;
+
+use raftvec_api::{Error, Metric, Result};
+use raftvec_client::run_by_size;
 
 use crate::hit_source::TenantHit;
 
 /// Independent partial sums let the compiler vectorize a sum of floats.
 const LANE_COUNT: usize = 16;
+/// One job compares about this many bytes of vectors, in a few milliseconds. Other requests' jobs run
+/// between them.
+const STEP_BYTES: usize = 32 << 20;
 
 struct Candidate {
     hit: TenantHit,
@@ -18,35 +24,68 @@ struct Candidate {
 
 /// Returns `count` of the hits, which must have their vectors, in order of selection.
 /// A `diversity` of 0 keeps the nearest ones, and 1 ignores the query after the first hit.
-pub fn select_diverse_hits(
+pub async fn select_diverse_hits(
     hits: Vec<TenantHit>,
-    generation: &str,
-    metric: Metric,
-    diversity: f32,
+    generation: String,
+    (metric, diversity): (Metric, f32),
     count: usize,
-) -> Vec<TenantHit> {
-    let mut selected_hits = Vec::new();
-    let mut candidates: Vec<_> = hits
-        .into_iter()
-        .map(|hit| Candidate::new(hit, generation, metric))
-        .collect();
-    let mut best_index = 0;
-    while selected_hits.len() < count && !candidates.is_empty() {
-        let selected = candidates.remove(best_index);
+    deadline: Instant,
+) -> Result<Vec<TenantHit>> {
+    let count = count.min(hits.len());
+    let vectors = (hits.iter()).flat_map(|hit| hit.hit.item.as_ref()?.find_vector(&generation));
+    let pass_bytes = vectors
+        .map(|vector| vector.values.len())
+        .sum::<usize>()
+        .max(1);
+    let create_selection = move || {
+        let create_candidate = |hit| Candidate::new(hit, &generation, metric);
+        Ok(Selection {
+            candidates: hits.into_iter().map(create_candidate).collect(),
+            ..Selection::default()
+        })
+    };
+    let mut selection = run_by_size(pass_bytes, create_selection).await?;
+    while selection.hits.len() < count {
+        if Instant::now() >= deadline {
+            return Err(Error::deadline_exceeded(format!(
+                "mmr has selected {} of {count} hits within the query's timeout",
+                selection.hits.len()
+            )));
+        }
+        let pass_count = (STEP_BYTES.div_ceil(pass_bytes)).min(count - selection.hits.len());
+        let run_step = move || {
+            (0..pass_count).for_each(|_| selection.select_next_hit(metric, diversity));
+            Ok(selection)
+        };
+        selection = run_by_size(pass_count * pass_bytes, run_step).await?;
+    }
+    Ok(selection.hits)
+}
+
+#[derive(Default)]
+struct Selection {
+    hits: Vec<TenantHit>,
+    candidates: Vec<Candidate>,
+    /// The candidate to select next.
+    best_index: usize,
+}
+
+impl Selection {
+    fn select_next_hit(&mut self, metric: Metric, diversity: f32) {
+        let selected = self.candidates.remove(self.best_index);
         let mut best_gain = f32::NEG_INFINITY;
-        best_index = 0;
-        for (index, candidate) in candidates.iter_mut().enumerate() {
+        self.best_index = 0;
+        for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let similarity = compute_similarity(metric, &candidate.values, &selected.values);
             candidate.redundancy = candidate.redundancy.max(similarity);
             let gain =
                 (1.0 - diversity) * candidate.query_similarity - diversity * candidate.redundancy;
             if gain > best_gain {
-                (best_index, best_gain) = (index, gain);
+                (self.best_index, best_gain) = (index, gain);
             }
         }
-        selected_hits.push(selected.hit);
+        self.hits.push(selected.hit);
     }
-    selected_hits
 }
 
 impl Candidate {
@@ -90,4 +129,38 @@ fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f32, f32) -> f32
         }
     }
     sums.iter().sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use raftvec_api::{ErrorCode, Hit, Item, Vector};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn selection_of_several_steps_keeps_its_order_and_stops_at_its_deadline() {
+        const HIT_COUNT: usize = 300;
+        let select_hits = async |timeout| {
+            let hits = (0..HIT_COUNT).map(|index| TenantHit {
+                tenant_index: index,
+                order_value: None,
+                hit: Hit {
+                    item: Some(Item {
+                        vectors: vec![Vector::new("a", &[1.0; 256])],
+                        ..Item::default()
+                    }),
+                    score: -(index as f32),
+                    ..Hit::default()
+                },
+            });
+            let (scoring, deadline) = ((Metric::Dot, 0.5), Instant::now() + timeout);
+            select_diverse_hits(hits.collect(), "a".into(), scoring, HIT_COUNT, deadline).await
+        };
+        let hits = select_hits(Duration::from_hours(1)).await.unwrap();
+        assert!(hits.iter().map(|hit| hit.tenant_index).eq(0..HIT_COUNT));
+        let error = select_hits(Duration::ZERO).await.err().unwrap();
+        assert_eq!(error.code(), ErrorCode::DeadlineExceeded);
+    }
 }

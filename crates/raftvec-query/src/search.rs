@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use raftvec_api::{Error, ErrorCode, Projection, Query, Result, TermStatistics};
 use raftvec_auth::Caller;
-use raftvec_client::{Session, ViewScope, run_by_size};
+use raftvec_client::{Session, ViewScope};
 
 use crate::groups::{Group, Grouping};
 use crate::hit_source::{HitSource, RankedHits, TenantHit};
@@ -303,26 +303,15 @@ impl Search {
             Some(_) => (0, self.offset),
         };
         let candidate_count = self.get_candidate_count() - candidate_offset;
+        let deadline = self.source.context.get_deadline();
         let RankedHits { hits, metric, .. } =
             read_page(&mut self.source, candidate_offset, candidate_count).await?;
         let hit_count = (self.hit_count - candidate_offset) as usize;
-        let vector_bytes = self
-            .source
-            .get_vector()
-            .map_or(0, |vector| vector.values.len());
-        run_by_size(hit_count * hits.len() * vector_bytes, move || {
-            let hits = select_diverse_hits(
-                hits,
-                &generation,
-                metric.unwrap_or_default(),
-                diversity,
-                hit_count,
-            );
-            Ok(RankedHits {
-                hits: hits.into_iter().skip(result_offset as usize).collect(),
-                ..RankedHits::default()
-            })
+        let scoring = (metric.unwrap_or_default(), diversity);
+        let hits = select_diverse_hits(hits, generation, scoring, hit_count, deadline).await?;
+        Ok(RankedHits {
+            hits: hits.into_iter().skip(result_offset as usize).collect(),
+            ..RankedHits::default()
         })
-        .await
     }
 }
