@@ -14,6 +14,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::backup::runtime_thread::spawn_runtime_thread;
 use crate::ingress::stream_admission::wait_for_memory;
 
 /// Each is one connection, which S3 serves at up to about 90 MB/s.
@@ -89,18 +90,12 @@ impl BucketTransfers {
             return Ok(handle.clone());
         }
         let lower_priority = || lower_thread_priority(ThreadPriority::Lowest);
-        let runtime = Builder::new_current_thread()
-            .thread_name(UPLOAD_THREAD_NAME)
-            .on_thread_start(lower_priority)
-            .enable_all()
-            .build()?;
-        let new_handle = runtime.handle().clone();
-        std::thread::Builder::new()
-            .name(UPLOAD_THREAD_NAME.into())
-            .spawn(move || {
-                lower_priority();
-                runtime.block_on(std::future::pending::<()>());
-            })?;
+        let new_handle = spawn_runtime_thread(
+            Builder::new_current_thread()
+                .thread_name(UPLOAD_THREAD_NAME)
+                .on_thread_start(lower_priority),
+            std::future::pending,
+        )?;
         Ok(handle.insert(new_handle).clone())
     }
 

@@ -23,6 +23,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::bucket_transfers::reserve_backup_memory;
 use crate::ClusterNode;
+use crate::backup::runtime_thread::spawn_runtime_thread;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -130,11 +131,8 @@ fn spawn_thread(
     priority: Option<ThreadPriority>,
     run: impl AsyncFn(&Job) + Send + 'static,
 ) -> std::io::Result<UnboundedSender<Arc<Job>>> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
     let (sender, jobs) = unbounded();
-    let work = move || {
+    let work = async move || {
         if let Some(priority) = priority {
             lower_thread_priority(priority);
         }
@@ -148,9 +146,10 @@ fn spawn_thread(
                 () = wait_for_stop => {}
             }
         };
-        runtime.block_on(jobs.for_each_concurrent(None, &run_until_stopped));
+        jobs.for_each_concurrent(None, &run_until_stopped).await;
     };
-    std::thread::Builder::new().name(name.into()).spawn(work)?;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    spawn_runtime_thread(builder.thread_name(name), work)?;
     Ok(sender)
 }
 

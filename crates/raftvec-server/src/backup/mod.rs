@@ -5,4 +5,5 @@ pub(crate) mod bucket_transfers;
 pub(crate) mod capture;
 pub(crate) mod continuous;
 pub(crate) mod restore_memory;
+mod runtime_thread;
 pub(crate) mod service;

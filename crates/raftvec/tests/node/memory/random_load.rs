@@ -74,7 +74,8 @@ impl Workload {
             } else if !is_accepted(upsert().await)? {
                 break;
             }
-            self.ids.extend(self.next_id..self.next_id + BATCH_ITEM_COUNT);
+            self.ids
+                .extend(self.next_id..self.next_id + BATCH_ITEM_COUNT);
             self.next_id += BATCH_ITEM_COUNT;
         }
         Ok(())
@@ -97,7 +98,9 @@ impl Workload {
                 });
                 let results = futures::stream::iter(deletes).buffer_unordered(32);
                 let results: Vec<Result<WriteResponse>> = results.collect().await;
-                results.into_iter().try_for_each(|result| result.map(drop))?;
+                results
+                    .into_iter()
+                    .try_for_each(|result| result.map(drop))?;
                 ids.iter().for_each(|id| _ = self.ids.remove(id));
             }
             Burst::DeleteByFilter => {
@@ -119,7 +122,10 @@ impl Workload {
                 let keys = vec!["list".into(), "list[].x".into()];
                 for (count, change) in [
                     (2_000, set_fields("", json!({"is_edited": true}))),
-                    (20, set_fields("", json!({"list": vec![json!({}); 100_000]}))),
+                    (
+                        20,
+                        set_fields("", json!({"list": vec![json!({}); 100_000]})),
+                    ),
                     (2_000, set_fields("list[]", json!({"x": 1}))),
                     (2_000, Change::DeleteKeys(KeyList { keys })),
                 ] {
@@ -196,7 +202,11 @@ impl Workload {
 fn check_processes(cluster: &mut LocalCluster) -> Result<()> {
     for node in &mut cluster.nodes {
         let status = node.try_wait()?;
-        ensure!(status.is_none(), "node {} exited with {status:?}", node.name);
+        ensure!(
+            status.is_none(),
+            "node {} exited with {status:?}",
+            node.name
+        );
     }
     Ok(())
 }
@@ -248,7 +258,10 @@ async fn run_random_load(node_count: usize, has_payloads_on_disk: bool) -> Resul
     let sparse_session = create_sparse_collection(&cluster, "sparse").await?;
     let items = (0..SPARSE_ITEM_COUNT).map(build_item);
     sparse_session.upsert(items.collect()).await?;
-    cluster.nodes.iter_mut().try_for_each(set_initial_data_limit)?;
+    cluster
+        .nodes
+        .iter_mut()
+        .try_for_each(set_initial_data_limit)?;
     restart_nodes(&mut cluster).await?;
     let mut workload = Workload {
         session,
