@@ -36,6 +36,8 @@ pub struct ClusterConfig {
     pub replace_delay: Duration,
     /// The cores that the process may use.
     pub core_count: f32,
+    /// Whether the replicas need no memory for saved payloads.
+    pub keeps_payloads_on_disk: bool,
     /// Settings of every replica on the node.
     pub replication: ReplicationConfig,
 }
@@ -52,6 +54,7 @@ impl Default for ClusterConfig {
             data_directory: PathBuf::new(),
             replace_delay: Duration::from_secs(600),
             core_count: 1.0,
+            keeps_payloads_on_disk: false,
             replication: ReplicationConfig::default(),
         }
     }

@@ -35,6 +35,7 @@ struct MeterState {
     totals: ReadTotals,
     load: ReadLoad,
     resident_bytes: u64,
+    evictable_payload_bytes: u64,
     backfill_bytes: u64,
     sizes: SizeMeter,
     /// The replica's totals when `tenant_totals` were listed.
@@ -59,6 +60,10 @@ impl LoadMeter {
         self.0.lock().resident_bytes
     }
 
+    pub(crate) fn get_evictable_payload_bytes(&self) -> u64 {
+        self.0.lock().evictable_payload_bytes
+    }
+
     pub(crate) fn get_backfill_bytes(&self) -> u64 {
         self.0.lock().backfill_bytes
     }
@@ -66,11 +71,15 @@ impl LoadMeter {
     pub(crate) fn sample_memory(&self, machine: &impl ShardMachine, is_serving: bool) {
         let byte_counts = [
             machine.measure_resident_bytes(),
+            machine.count_evictable_payload_bytes(),
             machine.estimate_backfill_bytes(),
         ];
         let mut state = self.0.lock();
-        [state.resident_bytes, state.backfill_bytes] =
-            byte_counts.map(|byte_count| u64::from(is_serving) * byte_count);
+        [
+            state.resident_bytes,
+            state.evictable_payload_bytes,
+            state.backfill_bytes,
+        ] = byte_counts.map(|byte_count| u64::from(is_serving) * byte_count);
     }
 
     pub(crate) fn get_table_summary(&self) -> Option<TableSummary> {

@@ -22,7 +22,12 @@ pub trait ShardMachine: StateMachine {
     /// Returns the size of the data that must be in memory, which excludes caches.
     fn measure_resident_bytes(&self) -> u64;
 
-    /// Estimates how much that size grows when all backfills finish.
+    /// Returns the part of that size which a node with `keeps_payloads_on_disk` leaves on disk.
+    fn count_evictable_payload_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Estimates how much the resident size grows when all backfills finish.
     fn estimate_backfill_bytes(&self) -> u64 {
         0
     }

@@ -82,6 +82,7 @@ impl<S: ShardMachine> Member<S> {
             extension: ReportExtension {
                 max_cluster_version: api::MAX_CLUSTER_VERSION,
                 core_count: self.context.config.core_count,
+                keeps_payloads_on_disk: self.context.config.keeps_payloads_on_disk,
                 is_memory_full: memory.is_full,
                 is_memory_low: memory.used_bytes
                     > memory.growth_limit_bytes / 100 * LOW_MEMORY_PERCENT,
@@ -159,6 +160,7 @@ fn create_replica_extension<S: ShardMachine>(
         read_replica_ids,
         tables: shard.load_meter.get_table_summary(),
         has_tenant_move: shard.machine.has_tenant_move(),
+        evictable_payload_mib: shard.load_meter.get_evictable_payload_bytes() / MEBIBYTE,
         backfill_mib: shard.load_meter.get_backfill_bytes() / MEBIBYTE,
     }
 }

@@ -100,6 +100,7 @@ impl NodeConfig {
             core_count: raftvec_resources::get_cpu_quota()
                 .unwrap_or(raftvec_resources::get_core_count() as f64)
                 as f32,
+            keeps_payloads_on_disk: self.payloads_on_disk,
             name: self.name.clone(),
             rack: self.rack.clone(),
             http_address: select_advertised_address(

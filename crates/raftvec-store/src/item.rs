@@ -272,6 +272,12 @@ impl ItemTable {
         }
     }
 
+    /// Returns the size of the payloads and sparse sections that can stay on disk.
+    pub fn count_evictable_payload_bytes(&self) -> u64 {
+        let segments = self.segments.iter();
+        (segments.map(|segment| segment.rows.count_bytes_after_keys() as u64)).sum()
+    }
+
     pub fn get_payload_length(&self, location: Location) -> usize {
         self.get_content_length(location) - self.get_record(location).get_section_bytes()
     }

@@ -70,12 +70,10 @@ impl<'a> CapacityTable<'a> {
             reservations: BTreeMap::new(),
         };
         for group in planner.state.list_shard_groups() {
-            let (memory_mib, size_mib) = (
-                table.estimate_memory_mib(group),
-                observations.get_size_mib(group),
-            );
+            let size_mib = observations.get_size_mib(group);
             let backfill_mib = table.estimate_backfill_mib(group);
             for node_id in group.list_members() {
+                let memory_mib = table.estimate_memory_mib(group, node_id);
                 let reservation = table.reservations.entry(node_id).or_default();
                 reservation.backfill_mib += backfill_mib;
                 if group.list_possible_voters().any(|voter| voter == node_id) {
@@ -95,18 +93,18 @@ impl<'a> CapacityTable<'a> {
         if group.has_member(target) {
             self.release_read_replica(group, target);
         }
-        let memory_mib = self.estimate_memory_mib(group);
+        let memory_mib = self.estimate_memory_mib(group, target);
         self.reserve_copy(group, target).voter_memory_mib += memory_mib;
     }
 
     pub fn reserve_read_replica(&mut self, group: &Group, target: NodeId) {
-        let memory_mib = self.estimate_memory_mib(group);
+        let memory_mib = self.estimate_memory_mib(group, target);
         self.reserve_copy(group, target).read_replica_memory_mib += memory_mib;
     }
 
     pub fn release_read_replica(&mut self, group: &Group, node_id: NodeId) {
         let (memory_mib, backfill_mib) = (
-            self.estimate_memory_mib(group),
+            self.estimate_memory_mib(group, node_id),
             self.estimate_backfill_mib(group),
         );
         let reserved = self.reservations.entry(node_id).or_default();
@@ -127,7 +125,7 @@ impl<'a> CapacityTable<'a> {
     pub fn has_capacity(&self, group: &Group, target: NodeId, purpose: Purpose) -> bool {
         let size_mib = self.observations.get_size_mib(group);
         let reserved = self.reservations.get(&target).copied().unwrap_or_default();
-        let mut memory_mib = reserved.voter_memory_mib + self.estimate_memory_mib(group);
+        let mut memory_mib = reserved.voter_memory_mib + self.estimate_memory_mib(group, target);
         if purpose != Purpose::Repair {
             if self.observations.was_low_on_memory_recently(target) {
                 return false;
@@ -158,11 +156,18 @@ impl<'a> CapacityTable<'a> {
     fn estimate_backfill_mib(&self, group: &Group) -> u64 {
         let replicas = self.observations.list_voter_extensions(group);
         let backfill_mib = replicas.map(|replica| replica.backfill_mib).max();
-        (backfill_mib.unwrap_or(0)).min(self.estimate_memory_mib(group) / BACKFILL_DIVISOR)
+        (backfill_mib.unwrap_or(0)).min(self.estimate_replica_mib(group, false) / BACKFILL_DIVISOR)
     }
 
-    /// Vectors that can stay on disk do not count. Without a measurement, all bytes do.
-    fn estimate_memory_mib(&self, group: &Group) -> u64 {
+    fn estimate_memory_mib(&self, group: &Group, node_id: NodeId) -> u64 {
+        let report = self.observations.get_report(node_id);
+        let keeps_payloads_on_disk =
+            report.is_some_and(|report| report.extension.keeps_payloads_on_disk);
+        self.estimate_replica_mib(group, keeps_payloads_on_disk)
+    }
+
+    /// Vectors and payloads that can stay on disk do not count. Without a measurement, all bytes do.
+    fn estimate_replica_mib(&self, group: &Group, keeps_payloads_on_disk: bool) -> u64 {
         let get_resident_mib = |&voter: &NodeId| {
             let replica = self
                 .observations
@@ -170,9 +175,9 @@ impl<'a> CapacityTable<'a> {
                 .extension
                 .replicas
                 .get(&group.id)?;
-            replica
-                .resident_mib
-                .filter(|_| self.observations.is_serving(group, voter))
+            let omitted_mib = u64::from(keeps_payloads_on_disk) * replica.evictable_payload_mib;
+            (self.observations.is_serving(group, voter))
+                .then_some(replica.resident_mib?.saturating_sub(omitted_mib))
         };
         let resident_mib = group.voters.iter().filter_map(get_resident_mib).max();
         match resident_mib {

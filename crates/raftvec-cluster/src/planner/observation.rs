@@ -69,6 +69,9 @@ pub(crate) struct ReportExtension {
     /// Whether the node is close to refusing writes for lack of memory.
     #[prost(bool, tag = "30")]
     pub is_memory_low: bool,
+    /// See [`crate::ClusterConfig::keeps_payloads_on_disk`].
+    #[prost(bool, tag = "90")]
+    pub keeps_payloads_on_disk: bool,
     /// Whether a proxy, command or Rust client that cluster version 5 refuses is using the node.
     #[prost(bool, tag = "40")]
     pub has_older_router: bool,
@@ -95,6 +98,9 @@ pub(crate) struct ReplicaExtension {
     /// See [`crate::ShardMachine::estimate_backfill_bytes`].
     #[prost(uint64, tag = "11")]
     pub backfill_mib: u64,
+    /// See [`crate::ShardMachine::count_evictable_payload_bytes`].
+    #[prost(uint64, tag = "90")]
+    pub evictable_payload_mib: u64,
 }
 
 impl NodeReport {

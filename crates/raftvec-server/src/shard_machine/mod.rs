@@ -220,6 +220,10 @@ impl raftvec_cluster::ShardMachine for ShardMachine {
                 .max(self.shard.estimate_index_bytes())
     }
 
+    fn count_evictable_payload_bytes(&self) -> u64 {
+        self.shard.count_evictable_payload_bytes()
+    }
+
     fn estimate_backfill_bytes(&self) -> u64 {
         self.shard.estimate_backfill_bytes()
     }

@@ -63,6 +63,19 @@ impl<R: Record> Segment<R> {
         Some(segment)
     }
 
+    /// Returns the size of the data that [`Self::leave_data_in_file`] can take out of memory.
+    pub fn count_bytes_after_keys(&self) -> usize {
+        if !self.is_sealed {
+            return 0;
+        }
+        let count_key_bytes = || {
+            self.iter_records()
+                .map(|record| record.get_key_bytes())
+                .sum()
+        };
+        self.get_data_bytes() - self.key_bytes.get_or_init(count_key_bytes)
+    }
+
     pub fn is_data_resident(&self) -> bool {
         self.key_data.is_none()
     }

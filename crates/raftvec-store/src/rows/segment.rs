@@ -55,6 +55,8 @@ pub(crate) struct Segment<R> {
     pub(super) storage: Option<Arc<ArcSwap<Storage<R>>>>,
     /// Set if the data of a record that is not [`Record::IS_EVICTABLE`] is in `storage`.
     pub(super) key_data: Option<KeyData>,
+    /// The size of all rows' keys, once [`Self::count_bytes_after_keys`] has needed it.
+    pub(super) key_bytes: OnceLock<usize>,
     /// Row offsets in key order. Empty until the segment is sealed, and if records have no key.
     pub key_order: Column<u16>,
     /// A sealed segment never changes.
@@ -78,6 +80,7 @@ impl<R: Record> Segment<R> {
             data: RowData::new(data),
             storage: None,
             key_data: None,
+            key_bytes: OnceLock::new(),
             key_order: Column::with_capacity(0),
             is_sealed: false,
             file: OnceLock::new(),

@@ -226,6 +226,7 @@ impl<R: Record> Segment<R> {
             data,
             storage: None,
             key_data: None,
+            key_bytes: Default::default(),
             key_order,
             is_sealed,
             file: (file, MetadataChecksum::compute(&prefix[..data_start])).into(),

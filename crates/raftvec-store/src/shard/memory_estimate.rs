@@ -52,6 +52,14 @@ impl ShardMetadata {
 }
 
 impl Shard {
+    /// Returns the size of the rows that a replica with `keeps_payloads_on_disk` leaves on disk.
+    pub fn count_evictable_payload_bytes(&self) -> u64 {
+        self.published_view
+            .load()
+            .items
+            .count_evictable_payload_bytes()
+    }
+
     /// Estimates the memory of the vector indexes, with the unused parts of their allocations.
     pub fn estimate_index_bytes(&self) -> u64 {
         let view = self.published_view.load();

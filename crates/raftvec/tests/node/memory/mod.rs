@@ -2,6 +2,7 @@
 
 mod backup_streams;
 mod connections;
+mod payloads_on_disk;
 mod pipelined_reads;
 mod quarantine;
 mod random_load;
@@ -107,6 +108,17 @@ async fn upsert_batch(session: &Session, first_id: u64) -> Result<(), Error> {
         sparse_vectors: Vec::new(),
     });
     session.upsert(items.collect()).await.map(drop)
+}
+
+/// Payloads on disk leave memory only after a save, so a batch can be refused until then.
+async fn upsert_batches_with_retries(session: &Session, item_count: u64) -> Result<()> {
+    for first_id in (0..item_count).step_by(BATCH_ITEM_COUNT as usize) {
+        wait_until(TIMEOUT, || async {
+            Ok(upsert_batch(session, first_id).await?)
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 /// Returns the number of stored items and the refusal, once it outlasts the allocator's decay time.

@@ -75,12 +75,7 @@ async fn deletes_and_their_replay_leave_payloads_on_disk() -> Result<()> {
     let limit = format!("--memory-limit-mib={LIMIT_MIB}");
     let arguments = [limit, "--payloads-on-disk".into(), RECOVERY_BUDGET.into()];
     let (mut cluster, session) = start_nodes(1, &arguments).await?;
-    for first_id in (0..ITEM_COUNT).step_by(BATCH_ITEM_COUNT as usize) {
-        wait_until(TIMEOUT, || async {
-            Ok(upsert_batch(&session, first_id).await?)
-        })
-        .await?;
-    }
+    upsert_batches_with_retries(&session, ITEM_COUNT).await?;
     let address = &cluster.list_grpc_addresses()[0];
     cluster.connect()?.save_snapshots(address).await?;
     delete_even_ids(&session, ITEM_COUNT).await?;
