@@ -164,6 +164,10 @@ async fn restore_record(
         .map(|(shard, manifest)| shard.estimate_resident_bytes(manifest))
         .collect();
     let shard_disk_bytes = (record.manifests.iter().map(Manifest::get_total_bytes)).collect();
+    let manifests = record.manifests.iter();
+    let shard_payload_bytes = manifests
+        .map(raftvec_store::read_evictable_payload_bytes)
+        .collect();
     let backup = SelectedBackup {
         name: &backup_id,
         record: &record,
@@ -206,6 +210,7 @@ async fn restore_record(
             collection,
             shard_bytes,
             shard_disk_bytes,
+            shard_payload_bytes,
         },
         skipped_file_count: AtomicU64::new(0),
     };

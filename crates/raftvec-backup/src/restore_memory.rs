@@ -20,6 +20,8 @@ pub(crate) struct RestoreMemory<'a> {
     pub shard_bytes: Vec<u64>,
     /// The size of each shard's files.
     pub shard_disk_bytes: Vec<u64>,
+    /// The part of `shard_bytes` that can stay on disk.
+    pub shard_payload_bytes: Vec<u64>,
 }
 
 impl RestoreMemory<'_> {
@@ -83,12 +85,16 @@ impl RestoreMemory<'_> {
 
     async fn send_request(&self, node_id: u64, shard_bytes: BTreeMap<u32, u64>) -> Result<()> {
         let node = self.connection.find_node(node_id).await?;
+        let select_shards = |byte_counts: &[u64]| {
+            let indexes = shard_bytes.keys();
+            indexes
+                .map(|&index| (index, byte_counts[index as usize]))
+                .collect()
+        };
         let request = RestoreMemoryRequest {
             collection_uuid: self.collection.uuid.clone(),
-            shard_disk_bytes: (shard_bytes
-                .keys()
-                .map(|&index| (index, self.shard_disk_bytes[index as usize])))
-            .collect(),
+            shard_disk_bytes: select_shards(&self.shard_disk_bytes),
+            shard_payload_bytes: select_shards(&self.shard_payload_bytes),
             shard_bytes,
         };
         let result = self.connection.reserve_restore_memory(&node, request).await;

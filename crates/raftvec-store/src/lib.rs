@@ -48,5 +48,7 @@ pub use backup_restore::{
 pub use config::ShardConfig;
 pub use raftvec_index::set_default_graph_threshold;
 pub use shard::{RecordedWrites, Shard, ShardStatistics};
-pub use snapshot::{CapturedSnapshot, estimate_loaded_file_bytes, read_purged_index};
+pub use snapshot::{
+    CapturedSnapshot, estimate_loaded_file_bytes, read_evictable_payload_bytes, read_purged_index,
+};
 pub use write_plan::PreparedWrite;

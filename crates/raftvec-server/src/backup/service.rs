@@ -174,6 +174,7 @@ impl Backup for BackupService {
             collection_uuid,
             shard_bytes,
             shard_disk_bytes,
+            shard_payload_bytes,
         } = request.into_inner();
         if shard_bytes.is_empty() {
             for shard in self.cluster.list_replicas() {
@@ -187,7 +188,14 @@ impl Backup for BackupService {
             let shard = self
                 .cluster
                 .get_restore_target(&collection_uuid, shard_index)?;
-            shards.extend(shard.map(|shard| (shard, byte_count)));
+            shards.extend(shard.map(|shard| {
+                let omitted_bytes = (shard_payload_bytes.get(&shard_index))
+                    .filter(|_| shard.machine.shard.keeps_payloads_on_disk());
+                (
+                    shard,
+                    byte_count.saturating_sub(*omitted_bytes.unwrap_or(&0)),
+                )
+            }));
         }
         check_restore_disk_space(&self.cluster, &shards, &shard_disk_bytes)?;
         let cached_vector_bytes = (self.cluster.list_replicas().iter())

@@ -90,6 +90,11 @@ impl Shard {
         }
     }
 
+    /// Returns [`ShardConfig::keeps_payloads_on_disk`](crate::ShardConfig::keeps_payloads_on_disk).
+    pub fn keeps_payloads_on_disk(&self) -> bool {
+        self.config.keeps_payloads_on_disk
+    }
+
     /// Frees the item segments that compaction has replaced, and drops the payloads of the published
     /// snapshot's segments from memory if the configuration asks for that. Call it periodically.
     pub fn evict_payloads(&self, repository: &Repository) {

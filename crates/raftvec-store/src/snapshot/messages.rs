@@ -30,6 +30,8 @@ pub(super) struct Root {
     pub sparse_index_files: Vec<File>,
     #[prost(uint64, tag = "21")]
     pub sparse_index_bytes: u64,
+    #[prost(uint64, tag = "90")]
+    pub evictable_payload_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -20,7 +20,7 @@ mod vector_files;
 use raftvec_snapshot::{Error, FileRef, Repository};
 pub(crate) use restore::restore_state;
 pub(crate) use root::read_sparse_index_bytes;
-pub use root::{estimate_loaded_file_bytes, read_purged_index};
+pub use root::{estimate_loaded_file_bytes, read_evictable_payload_bytes, read_purged_index};
 pub use save::CapturedSnapshot;
 pub(crate) use state_files::SavedState;
 

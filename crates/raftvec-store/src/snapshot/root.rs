@@ -19,6 +19,8 @@ pub(super) struct SnapshotRoot {
     pub sparse_index_files: Vec<FileRef>,
     /// The memory of those indexes.
     pub sparse_index_bytes: u64,
+    /// The part of the item files that can stay on disk. It is zero before cluster version 5.
+    pub evictable_payload_bytes: u64,
     pub purge: PurgeState,
     /// No file of the snapshot holds data that was deleted at or before this log index.
     pub purged_index: u64,
@@ -53,6 +55,7 @@ impl SnapshotRoot {
                 .map(Into::into)
                 .collect(),
             sparse_index_bytes: self.sparse_index_bytes,
+            evictable_payload_bytes: self.evictable_payload_bytes,
             purge: Some(self.purge.into()),
             purged_index: self.purged_index,
             metadata_checksums: checksums.collect(),
@@ -82,6 +85,7 @@ impl SnapshotRoot {
                 .map(Into::into)
                 .collect(),
             sparse_index_bytes: root.sparse_index_bytes,
+            evictable_payload_bytes: root.evictable_payload_bytes,
             purge: root.purge.unwrap_or_default().into(),
             purged_index: root.purged_index,
             metadata_checksums: checksums.collect(),
@@ -104,6 +108,11 @@ pub fn estimate_loaded_file_bytes(manifest: &Manifest) -> u64 {
 /// Returns the memory of the sparse indexes of `manifest`.
 pub(crate) fn read_sparse_index_bytes(manifest: &Manifest) -> u64 {
     SnapshotRoot::decode(&manifest.contents.state).map_or(0, |root| root.sparse_index_bytes)
+}
+
+/// Returns the part of [`estimate_loaded_file_bytes`] that `keeps_payloads_on_disk` leaves on disk.
+pub fn read_evictable_payload_bytes(manifest: &Manifest) -> u64 {
+    SnapshotRoot::decode(&manifest.contents.state).map_or(0, |root| root.evictable_payload_bytes)
 }
 
 /// Returns the log index through which the files of `manifest` hold no deleted data.

@@ -177,6 +177,10 @@ fn write_snapshot(
         .as_ref()
         .map(|saved| &saved.state)
         .filter(|state| state.applied_index <= view.applied_index);
+    let evictable_payload_bytes = match view.format_version >= raftvec_api::CLUSTER_VERSION_5 {
+        true => view.items.count_evictable_payload_bytes(),
+        false => 0,
+    };
     let state = writer.write_tables(view, clients, earlier)?;
     // State files from before a sweep hold deleted data, such as the payload of a bulk edit.
     let precedes_sweep = purge_state.swept_index != earlier_purged_index;
@@ -201,6 +205,7 @@ fn write_snapshot(
         payload_index_file,
         sparse_index_files,
         sparse_index_bytes,
+        evictable_payload_bytes,
         purge: purge_state,
         purged_index: purged_files.purged_index,
         metadata_checksums,

@@ -1,6 +1,7 @@
 //! A shard whose payloads exceed the memory of nodes with `--payloads-on-disk`.
 
 use super::*;
+use crate::run_command;
 
 const ITEM_COUNT: u64 = 9_000;
 
@@ -38,4 +39,21 @@ async fn shard_is_repaired_only_on_a_node_that_leaves_payloads_on_disk() -> Resu
     assert!(replicas.iter().all(|replica| replica.item_count == 0));
     assert_eq!(session.count(None).await?, ITEM_COUNT);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_is_restored_on_a_node_that_leaves_payloads_on_disk() -> Result<()> {
+    let (cluster, _) = start_filled_cluster(1).await?;
+    let directory = tempfile::tempdir()?;
+    let (path, address) = (
+        directory.path().join("backups"),
+        &cluster.nodes[0].http_address,
+    );
+    let arguments = format!("{} --url=http://{address}", path.display());
+    run_command(&format!("backup a {arguments}")).await?;
+    run_command(&format!("restore {arguments} --collection=b")).await?;
+    let session = cluster.connect()?.open_session("b").with_timeout(TIMEOUT);
+    let filter = Filter::match_any("group", [0]);
+    assert_eq!(session.count(Some(filter)).await?, ITEM_COUNT / 8);
+    check_peak_usage(&cluster)
 }
