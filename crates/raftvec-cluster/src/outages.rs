@@ -1,7 +1,7 @@
 //! Says which groups do not serve, and whether they recover without an operator.
 
 use raftvec_api::{GroupOutage, NodeStatus, ReplicaStatus};
-use raftvec_replication::ReplicaPhase;
+use raftvec_replication::{FORMER_MACHINE_MESSAGE, ReplicaPhase};
 
 use crate::catalog::{CatalogState, Group};
 use crate::context::REMOVAL_CHECK_MESSAGE;
@@ -92,6 +92,7 @@ fn describe_outage(voters: &[Voter]) -> Option<(bool, String)> {
     let blocked = list_names(&|replica| replica.is_blocked_by_rejoin_rule);
     let damaged = list_names(&|replica| replica.has_lost_data);
     let unverified = list_names(&|replica| replica.waiting_for == REMOVAL_CHECK_MESSAGE);
+    let moved = list_names(&|replica| replica.waiting_for.ends_with(FORMER_MACHINE_MESSAGE));
     let description = if !unverified.is_empty() {
         format!(
             "{} cannot verify that they have not been removed. Start the catalog's nodes, or, if \
@@ -125,6 +126,14 @@ fn describe_outage(voters: &[Voter]) -> Option<(bool, String)> {
             "{} cannot verify their disks, although every replica's node is running. Check the \
              network between them, and what each replica waits for.",
             blocked.join(", ")
+        )
+    } else if !moved.is_empty() {
+        format!(
+            "The disks of {} have last served on other machines, which could form a second \
+             majority with {unreachable_names}. Start {unreachable_names}. Otherwise reboot or \
+             wipe the former machines and, if no disk was restored, run {RECOVER_COMMAND} with \
+             `--no-former-machine-returns`.",
+            moved.join(", ")
         )
     } else {
         format!(

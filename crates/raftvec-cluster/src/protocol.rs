@@ -76,6 +76,8 @@ pub(crate) enum Request {
     /// Returns whether a shard of the collection with this UUID has yet to recover from an override.
     /// Since release 0.4.0.
     HasPendingOverride(Uuid),
+    /// May precede `ConfirmDisksNotRestored`. Returns `()`. Since release 0.5.0.
+    ForgetFormerMachines,
 }
 
 /// A request for the catalog leader. Unless stated otherwise, it returns the resulting

@@ -1607,6 +1607,7 @@ components:
       additionalProperties: false
       properties:
         no_disk_restored: {type: boolean, default: false}
+        no_former_machine_returns: {type: boolean, default: false}
     RecoverResult: {type: object, description: The message RecoverClusterResponse of cluster.proto}
     ClusterStatus: {type: object, description: The message ClusterStatus of cluster.proto}
     CollectionsResult:

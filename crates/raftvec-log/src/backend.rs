@@ -26,6 +26,8 @@ pub(crate) trait Backend: Send + Sync {
     fn write_marker(&self, marker: Marker);
     fn remove_marker(&self, identity: GroupIdentity);
     fn generate_token(&self) -> u64;
+    /// Identifies the machine and the directory of the markers, across reboots.
+    fn get_machine_id(&self) -> u64;
     /// Only a backend that keeps the bytes of removed entries needs this and the following methods.
     fn request_erasure(&self) {}
     fn is_erasure_pending(&self) -> bool {

@@ -153,6 +153,11 @@ impl GroupLog {
         }
     }
 
+    /// Identifies the machine that has this group's marker. A reboot does not change it.
+    pub fn get_machine_id(&self) -> u64 {
+        self.store.get_shared().backend.get_machine_id()
+    }
+
     /// Declares the disk current: syncs a new token, then writes the marker.
     pub async fn confirm(&self) -> Result<()> {
         let token = self.store.get_shared().backend.generate_token();

@@ -41,6 +41,7 @@ struct StoredGroup {
 }
 
 struct MachineState {
+    id: u64,
     image: LogDiskImage,
     unsynced_batch: Vec<GroupWrite>,
     markers: BTreeMap<GroupIdentity, Marker>,
@@ -82,9 +83,10 @@ impl MachineState {
 }
 
 impl SimulatedLogDisk {
-    /// Creates an empty disk.
+    /// Creates an empty disk, on a machine that `seed` identifies.
     pub fn new(seed: u64) -> Self {
         let machine = MachineState {
+            id: seed,
             image: LogDiskImage::default(),
             unsynced_batch: Vec::new(),
             markers: BTreeMap::new(),
@@ -204,7 +206,9 @@ impl SimulatedLogDisk {
     pub fn copy_with_markers(&self, seed: u64) -> Self {
         let copy = Self::new(seed);
         copy.restore_image(self.copy_image());
-        copy.machine.lock().markers = self.machine.lock().markers.clone();
+        let (machine, mut machine_copy) = (self.machine.lock(), copy.machine.lock());
+        (machine_copy.id, machine_copy.markers) = (machine.id, machine.markers.clone());
+        drop(machine_copy);
         copy
     }
 
@@ -275,5 +279,9 @@ impl Backend for SimulatedBackend {
 
     fn generate_token(&self) -> u64 {
         self.machine.lock().rng.random()
+    }
+
+    fn get_machine_id(&self) -> u64 {
+        self.machine.lock().id
     }
 }

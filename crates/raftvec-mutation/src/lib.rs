@@ -40,6 +40,8 @@ pub enum Mutation {
     OmitIncarnationCheck,
     /// A peer whose disk is stalled keeps its marker, although it has not stored a new incarnation.
     KeepMarkerWithoutIncarnation,
+    /// `cluster recover` resumes a copied disk although its former machine may have a valid marker.
+    IgnoreFormerMachine,
     /// A download takes the snapshot with the greatest index, whichever history it belongs to.
     FetchSnapshotOfAnyHistory,
     /// The override leaves the demotions of the entries that it gives up in effect.

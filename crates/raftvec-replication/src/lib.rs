@@ -51,7 +51,9 @@ pub use proposal::MAX_COMMAND_BYTES;
 pub use raftvec_api::{ApplyError, ApplyErrorKind, ClusterVersion, MAX_CLUSTER_VERSION};
 pub use read_gate::{DEFAULT_MAX_STALENESS, ReadPermit};
 pub use read_index::ReadConsistency;
-pub use recovery::{MIN_CLOCK_EPOCH, OverridePlacement, RecoveryProgress, Seed};
+pub use recovery::{
+    FORMER_MACHINE_MESSAGE, MIN_CLOCK_EPOCH, OverridePlacement, RecoveryProgress, Seed,
+};
 pub use replica::Replica;
 pub use snapshot::SnapshotReservation;
 pub use state_machine::{RecoveryWork, SnapshotWriter, StateMachine};

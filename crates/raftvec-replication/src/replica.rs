@@ -284,6 +284,15 @@ impl Replica {
         self.end_wait(&self.group.are_disks_confirmed_not_restored)
     }
 
+    /// Lets [`Self::confirm_disks_not_restored`] cover a disk that was moved or copied here, on an
+    /// operator's word that its former machine does not start the node before a reboot.
+    pub fn forget_former_machine(&self) {
+        if let Some(record) = self.group.rejoin_record.get() {
+            // After an error the log is closed, and the replica still does not count.
+            _ = record.write_machine();
+        }
+    }
+
     fn end_wait(&self, override_flag: &AtomicBool) -> bool {
         let was_demotion_overridden = self.group.override_demotion();
         let diagnostics = self.group.diagnostics.lock();

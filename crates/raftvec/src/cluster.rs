@@ -76,6 +76,10 @@ pub enum ClusterCommand {
         /// replicas last served; then no acknowledged write is lost
         #[arg(long)]
         no_disk_restored: bool,
+        /// Confirm that no machine from which a disk was moved or copied starts its node again
+        /// before a reboot
+        #[arg(long)]
+        no_former_machine_returns: bool,
     },
     /// Let replicas rejoin without a voter that is lost for good; may lose acknowledged writes
     ForceRejoin {
@@ -143,7 +147,8 @@ pub async fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<()> 
         ClusterCommand::Recover {
             client,
             no_disk_restored,
-        } => recover_cluster(&client, no_disk_restored).await?,
+            no_former_machine_returns,
+        } => recover_cluster(&client, no_disk_restored, no_former_machine_returns).await?,
         ClusterCommand::ForceRejoin {
             client,
             collection,
@@ -187,8 +192,16 @@ async fn configure_placement(client: &AdminClient, body: Value) -> anyhow::Resul
         .await
 }
 
-async fn recover_cluster(client: &AdminClient, no_disk_restored: bool) -> anyhow::Result<String> {
-    let body = json!({ "no_disk_restored": no_disk_restored });
+async fn recover_cluster(
+    client: &AdminClient,
+    no_disk_restored: bool,
+    no_former_machine_returns: bool,
+) -> anyhow::Result<String> {
+    let mut body = json!({ "no_disk_restored": no_disk_restored });
+    // Release 0.4.0 refuses the field.
+    if no_former_machine_returns {
+        body["no_former_machine_returns"] = true.into();
+    }
     let result = client
         .send_request(Method::POST, &["cluster", "recover"], Some(body))
         .await?;

@@ -27,6 +27,7 @@ pub(crate) async fn wait_until_serving(
         if may_use_command && status.outages.iter().any(|outage| outage.needs_operator) {
             let request = RecoverClusterRequest {
                 no_disk_restored: true,
+                no_former_machine_returns: false,
             };
             client.recover_cluster(request).await?;
         }

@@ -96,6 +96,10 @@ impl<S: ShardMachine> PeerHandler<S> {
                 self.node.get_member()?.prepare_override(holders, &state);
                 encode_result(Ok(()))
             }
+            Request::ForgetFormerMachines => {
+                self.node.get_member()?.forget_former_machines();
+                encode_result(Ok(()))
+            }
             Request::ConfirmDisksNotRestored => {
                 encode_result(Ok(self.node.get_member()?.confirm_disks_not_restored()))
             }

@@ -33,6 +33,10 @@ impl<S: ShardMachine> ClusterNode<S> {
         }
         let state = self.collect_newest_state().await?;
         let node_ids = Vec::from_iter(state.nodes.keys().copied());
+        if request.no_former_machine_returns {
+            // A node that misses this keeps waiting, and is listed among the outages.
+            _ = (self.call_nodes::<()>(&node_ids, Request::ForgetFormerMachines)).await;
+        }
         let replica_count = self
             .send_override(&state, node_ids, Request::ConfirmDisksNotRestored)
             .await;
@@ -60,6 +64,12 @@ impl<S: ShardMachine> ClusterNode<S> {
 }
 
 impl<S: ShardMachine> Member<S> {
+    pub fn forget_former_machines(&self) {
+        for (replica, _) in self.view.load().list_replicas() {
+            replica.forget_former_machine();
+        }
+    }
+
     /// Returns how many of the node's replicas were waiting.
     pub fn confirm_disks_not_restored(&self) -> u32 {
         self.context

@@ -141,6 +141,7 @@ async fn recover_command_resumes_nodes_that_restart_without_the_catalog() {
     assert!(description.contains("not been removed"), "{description}");
     let request = RecoverClusterRequest {
         no_disk_restored: true,
+        no_former_machine_returns: false,
     };
     process.recover_cluster(request).await.unwrap();
     assert_eq!(cluster.check_reads(&collection, 0).await, 2);

@@ -74,6 +74,7 @@ async fn recover_command_resumes_a_single_voter_without_the_catalog() {
     assert!(description.contains("cluster recover"), "{outages:?}");
     let request = RecoverClusterRequest {
         no_disk_restored: true,
+        no_former_machine_returns: false,
     };
     process.recover_cluster(request).await.unwrap();
     assert_eq!(cluster.check_reads(&collection, 0).await, 1);

@@ -115,13 +115,20 @@ pub async fn force_rejoin(context: Context) -> HttpResult {
 #[serde(default, deny_unknown_fields)]
 struct RecoverBody {
     no_disk_restored: bool,
+    no_former_machine_returns: bool,
 }
 
 pub async fn recover_cluster(context: Context) -> HttpResult {
-    let RecoverBody { no_disk_restored } = context.parse_body()?;
+    let RecoverBody {
+        no_disk_restored,
+        no_former_machine_returns,
+    } = context.parse_body()?;
     let response = context
         .get_admin_client()?
-        .recover_cluster(RecoverClusterRequest { no_disk_restored })
+        .recover_cluster(RecoverClusterRequest {
+            no_disk_restored,
+            no_former_machine_returns,
+        })
         .await?;
     Ok(context.build_response(response))
 }

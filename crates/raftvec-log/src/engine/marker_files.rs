@@ -17,6 +17,8 @@ use crate::marker::Marker;
 use crate::{GroupIdentity, LogError, Result};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// A container may lack the first, and the clones of a virtual machine may share it.
+const MACHINE_ID_PATHS: [&str; 2] = ["/etc/machine-id", "/proc/sys/kernel/hostname"];
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const EXTENSION: &str = "marker";
 const FORMAT_VERSION: u8 = 1;
@@ -34,6 +36,7 @@ struct MarkerBody<'a> {
 pub(super) struct MarkerDirectory {
     directory: PathBuf,
     boot_id: String,
+    pub machine_id: u64,
     /// `None` once all markers are removed, so that no other thread recreates one. Files are created
     /// and removed only under this lock.
     open_files: Mutex<Option<BTreeMap<GroupIdentity, File>>>,
@@ -57,8 +60,14 @@ impl MarkerDirectory {
         }
         let boot_id = fs::read_to_string(BOOT_ID_PATH)
             .map_err(LogError::attach_path(Path::new(BOOT_ID_PATH)))?;
+        let absolute_path = std::path::absolute(directory).map_err(&attach_path)?;
+        let mut machine_name = absolute_path.into_os_string().into_encoded_bytes();
+        for path in MACHINE_ID_PATHS {
+            machine_name.extend(fs::read(path).unwrap_or_default());
+        }
         Ok(Self {
             directory: directory.to_owned(),
+            machine_id: xxh3_64(&machine_name),
             boot_id,
             open_files: Mutex::new(Some(BTreeMap::new())),
         })

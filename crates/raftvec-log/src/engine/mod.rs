@@ -246,4 +246,8 @@ impl Backend for EngineBackend {
     fn generate_token(&self) -> u64 {
         rand::random()
     }
+
+    fn get_machine_id(&self) -> u64 {
+        self.markers.machine_id
+    }
 }

@@ -24,5 +24,6 @@ pub(crate) use self::planner::{RecoveryMethod, RecoveryRates};
 pub use self::progress::RecoveryProgress;
 pub(crate) use self::progress::RecoveryTimeline;
 pub(crate) use self::record::RejoinRecord;
+pub use self::rejoin::FORMER_MACHINE_MESSAGE;
 pub(crate) use self::rejoin::wait_for_rejoin_start;
 pub use self::seed::Seed;

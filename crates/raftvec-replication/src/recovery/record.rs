@@ -1,4 +1,5 @@
-//! What recovery stores beside the log: the floor, the incarnations and the starts of recent terms.
+//! What recovery stores beside the log: the floor, the incarnations, the machine and the starts of
+//! recent terms.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ const FLOOR_KEY: &str = "floor";
 const LOST_LOG_KEY: &str = "empty";
 const INCARNATIONS_KEY: &str = "incarnations";
 const PENDING_REVOCATION_KEY: &str = "revoke";
+const MACHINE_KEY: &str = "machine";
 const TERM_STARTS_KEY: &str = "terms";
 /// Every log batch repeats the stored values.
 const MAX_TERM_START_COUNT: usize = 8;
@@ -68,6 +70,22 @@ impl RejoinRecord {
     pub fn write_pending_revocation(&self, is_pending: bool) -> Result<(), Failure> {
         let value = encode_value(&is_pending);
         Ok(self.store.put_value(PENDING_REVOCATION_KEY, value)?)
+    }
+
+    /// Returns whether the disk was last confirmed on another machine, which may have a copy of it
+    /// and a valid marker.
+    pub fn has_former_machine(&self) -> bool {
+        let machine_id = read_value::<Option<u64>>(&self.store, MACHINE_KEY);
+        !machine_id.is_ok_and(|id| id.is_none_or(|id| id == self.store.get_machine_id()))
+    }
+
+    /// Records that no other machine can vote with a copy of this disk.
+    pub fn write_machine(&self) -> Result<(), Failure> {
+        let value = encode_value(&Some(self.store.get_machine_id()));
+        if self.store.get_value(MACHINE_KEY).as_ref() != Some(&value) {
+            self.store.put_value(MACHINE_KEY, value)?;
+        }
+        Ok(())
     }
 
     /// Returns the first applied log id of each recent term, in ascending order, trimmed or not.

@@ -27,6 +27,9 @@ const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Quick retries from every rejoining replica would delay the catalog's own recovery.
 const CATALOG_RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// Ends [`crate::ReplicaStatus::waiting_for`] if the replica ignores a statement about the disks.
+pub const FORMER_MACHINE_MESSAGE: &str = "this disk has last served on another machine";
+
 type SharedRejoin = Mutex<Rejoin<LogPosition>>;
 
 /// Waits until Raft may start: at once for a confirmed disk, and otherwise after a complete poll.
@@ -42,6 +45,7 @@ pub(crate) async fn wait_for_rejoin_start(
     if rejoin.lock().is_confirmed() {
         // A release before 0.3.0 may have finished the rejoin.
         record.write_lost_log(false)?;
+        record.write_machine()?;
         return Ok(rejoin);
     }
     group.enter_recovery_phase(ReplicaPhase::PollingPeers);
@@ -162,9 +166,11 @@ async fn run_poll_round(
     group: &Group,
     log: &RaftLog,
     rejoin: &SharedRejoin,
-    config: RejoinConfig,
+    mut config: RejoinConfig,
 ) -> Step {
     let are_disks_confirmed_not_restored = config.are_disks_confirmed_not_restored;
+    let has_former_machine = group.may_former_machine_vote();
+    config.are_disks_confirmed_not_restored &= !has_former_machine;
     rejoin.lock().set_config(config);
     let targets = rejoin.lock().get_poll_targets(&group.create_report(log));
     let mut responses = group.poll_peers(targets);
@@ -199,9 +205,15 @@ async fn run_poll_round(
     }
     group.diagnostics.lock().is_below_stored_floor = rejoin.is_below_stored_floor(&local);
     let wait_reason = rejoin.get_wait_reason();
-    group.set_overridable_wait(
-        wait_reason.map(|reason| reason.describe(|ids| group.format_nodes(ids))),
-    );
+    group.set_overridable_wait(wait_reason.map(|reason| {
+        let description = reason.describe(|ids| group.format_nodes(ids));
+        match reason {
+            WaitReason::Replies(_) if has_former_machine => {
+                format!("{description}; {FORMER_MACHINE_MESSAGE}")
+            }
+            _ => description,
+        }
+    }));
     step
 }
 
@@ -227,6 +239,14 @@ async fn check_former_holders(group: &Group, log: &RaftLog, rejoin: &SharedRejoi
 }
 
 impl Group {
+    /// A voter that the poll skips does not learn the new incarnation. It would form a quorum with
+    /// the former machine, and neither could tell that from a restart.
+    fn may_former_machine_vote(&self) -> bool {
+        self.get_rejoin_record().has_former_machine()
+            && !self.list_peers().is_empty()
+            && !raftvec_mutation::is_enabled(Mutation::IgnoreFormerMachine)
+    }
+
     /// Returns this replica's reply to a poll.
     pub fn create_poll_reply(&self, log: &RaftLog) -> ReplicaReport<LogPosition> {
         let report = self.create_report(log);
@@ -254,6 +274,7 @@ impl Instance {
             }
             self.group.get_rejoin_record().write_floor(None)?;
             self.group.get_rejoin_record().write_lost_log(false)?;
+            self.group.get_rejoin_record().write_machine()?;
             self.log.confirm_disk().await?;
             self.rejoin.lock().mark_confirmed();
         }

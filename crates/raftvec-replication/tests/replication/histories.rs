@@ -6,12 +6,13 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use raftvec_log::SimulatedLogDisk;
 use raftvec_mutation::Mutation;
-use raftvec_replication::{MIN_CLOCK_EPOCH, NodeId, ReplicationConfig};
+use raftvec_replication::{FORMER_MACHINE_MESSAGE, MIN_CLOCK_EPOCH, NodeId, ReplicationConfig};
 use raftvec_snapshot::SimulatedFileSystem;
 use tokio::time::sleep;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, MachineImage};
 use crate::demotion::{is_no_write_lost, kill_and_demote, start_with_arbiter};
 use crate::mutations::assert_detected;
 
@@ -66,6 +67,61 @@ async fn marker_confirms_a_disk_again_once_it_has_stored_the_incarnation() {
     sleep(SETTLING_TIME).await;
     cluster.kill_node(leader).await;
     cluster.restart_node(full).await;
+    cluster.assert_converged().await;
+}
+
+/// Stops the followers, and starts a copy of the first one's disk on another machine. Returns the
+/// roles and the former machine, after a true statement about the disks.
+async fn recover_with_a_copied_disk(cluster: &mut Cluster) -> ([NodeId; 3], MachineImage) {
+    let roles @ [_, copied, missing] = cluster.get_roles().await;
+    cluster.write_commands(2).await;
+    sleep(SETTLING_TIME).await;
+    cluster.kill_node(missing).await;
+    cluster.kill_node(copied).await;
+    let (former_machine, disk) = (cluster.copy_machine(copied), cluster.copy_disk(copied));
+    cluster.nodes.get_mut(&copied).unwrap().log_disk = SimulatedLogDisk::new(0);
+    cluster.restore_disk(copied, disk);
+    cluster.start_node(copied);
+    sleep(SETTLING_TIME).await;
+    assert!(cluster.get_replica(copied).confirm_disks_not_restored());
+    sleep(SETTLING_TIME).await;
+    (roles, former_machine)
+}
+
+async fn check_former_machine_after_a_statement() -> bool {
+    let mut cluster = Cluster::start().await;
+    let ([leader, copied, missing], former_machine) =
+        recover_with_a_copied_disk(&mut cluster).await;
+    if cluster.get_replica(copied).is_serving() {
+        cluster.write_commands(1).await;
+    }
+    cluster.kill_node(leader).await;
+    cluster.kill_node(copied).await;
+    sleep(SETTLING_TIME).await;
+    cluster.restore_machine(copied, former_machine);
+    cluster.start_node(copied);
+    cluster.start_node(missing);
+    is_no_write_lost(&cluster, [copied, missing]).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_machine_loses_no_write_after_a_true_statement() {
+    let mutation = Mutation::IgnoreFormerMachine;
+    assert_detected(mutation, check_former_machine_after_a_statement).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copied_disk_resumes_once_its_former_machine_is_ruled_out() {
+    let mut cluster = Cluster::start().await;
+    let ([_, copied, _], _) = recover_with_a_copied_disk(&mut cluster).await;
+    let waiting_for = cluster.get_status(copied).waiting_for.unwrap();
+    assert!(
+        waiting_for.ends_with(FORMER_MACHINE_MESSAGE),
+        "{waiting_for}"
+    );
+    cluster.get_replica(copied).forget_former_machine();
+    assert!(cluster.get_replica(copied).confirm_disks_not_restored());
+    cluster.write_commands(1).await;
     cluster.assert_converged().await;
 }
 

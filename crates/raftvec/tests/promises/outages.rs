@@ -107,6 +107,25 @@ async fn check_power_loss(lost_nodes: &[usize]) {
     site.check_return_of_lost_nodes().await;
 }
 
+#[tokio::test]
+async fn moved_disk_needs_a_statement_about_its_former_machine() {
+    let mut site = Site::start(3, 3, build_spec(1)).await;
+    site.check_recovery().await;
+    site.write_items().await;
+    site.cut_power(&[1, 2]);
+    let moved = &mut site.fixture.cluster.nodes[1];
+    moved.runtime_directory.push("other-machine");
+    moved.start().unwrap();
+    site.wait_for_outages(2).await;
+    let mut arguments = vec!["recover", "--no-disk-restored"];
+    let refusal = site.run_command(0, &arguments).await.unwrap_err();
+    let option = "--no-former-machine-returns";
+    assert!(refusal.to_string().contains(option), "{refusal}");
+    arguments.push(option);
+    site.run_command(0, &arguments).await.unwrap();
+    site.check_recovery().await;
+}
+
 async fn wait_for_load_balancer(node: &LocalNode) {
     let client = reqwest::Client::new();
     let probe = || async {
