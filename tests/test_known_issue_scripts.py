@@ -1,12 +1,13 @@
 """Expected failures: the scripts in known_issues/, each of which shows one known issue.
 
 A script takes BINARY and FIRST_PORT. It exits with 1 if it shows its bug, and with 0 if not, as it
-should with --control, which leaves the trigger out. Many depend on a race, so neither outcome fails
-a run, nor does a failed set-up. A defect of the script itself does, such as a missing import.
+should with --control, which leaves the trigger out. Many depend on a race, so each has several
+attempts. The run fails if none of them shows the bug, whether they pass or end in their set-up.
 """
 
 import contextlib
 import os
+import queue
 import re
 import signal
 import subprocess
@@ -21,33 +22,42 @@ DIRECTORY = Path(__file__).with_name("known_issues")
 FIRST_PORT, PORTS_PER_SCRIPT = 7_000, 100
 # The scripts' memory limits assume the thread count of a machine of this size.
 CORES_PER_SCRIPT = 4
-TIMEOUT_S = 240
-# No behavior of a cluster causes these exceptions.
-DEFECT_PATTERN = re.compile(
-    r"^(Import|Indentation|ModuleNotFound|Name|Syntax)Error: .*", flags=re.MULTILINE
-)
+CORES_PER_LOAD_SCRIPT = 8
+TIMEOUT_S = 900
+ATTEMPT_COUNT = 3
 # The scripts lack type annotations, so mypy's other errors are mostly false.
 MYPY_DEFECT_PATTERN = re.compile(
     r"^.*\[(attr-defined|call-arg|import-not-found|name-defined|syntax)\]$", flags=re.MULTILINE
 )
 
 
+def read_requirements():
+    """Returns the words after each script in scripts.tsv, which may be `root` and `load`."""
+    rows = map(str.split, (DIRECTORY / "scripts.tsv").read_text().splitlines())
+    return {script: set(requirements) for script, *requirements in rows}
+
+
 def list_scripts():
-    """Returns a parameter for each line of scripts.tsv: a path, and any reason to skip it."""
-    lines = (DIRECTORY / "scripts.tsv").read_text().splitlines()
+    is_available = {
+        "root": os.geteuid() == 0,
+        "load": len(os.sched_getaffinity(0)) >= CORES_PER_LOAD_SCRIPT,
+    }
     return [
-        pytest.param(script, marks=[pytest.mark.skip(reason=reason)] if reason else [])
-        for script, _, reason in (line.partition("\t") for line in lines)
+        pytest.param(
+            script,
+            marks=[
+                pytest.mark.skip(reason=f"this machine lacks the requirement {name!r}")
+                for name in requirements
+                if not is_available[name]
+            ],
+        )
+        for script, requirements in read_requirements().items()
     ]
 
 
-def run_script(script, script_index, binary):
+def run_script(script, cores, binary):
     """Returns the exit status, which is None after a timeout, and the output."""
-    cores = sorted(os.sched_getaffinity(0))
-    first_index = script_index * CORES_PER_SCRIPT
-    indexes = range(first_index, first_index + CORES_PER_SCRIPT)
-    core_list = ",".join(str(cores[index % len(cores)]) for index in indexes)
-    port = FIRST_PORT + script_index * PORTS_PER_SCRIPT
+    port, core_list = FIRST_PORT + cores[0] * PORTS_PER_SCRIPT, ",".join(map(str, cores))
     command = ["taskset", "-c", core_list, sys.executable, DIRECTORY / script, binary, str(port)]
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory,
@@ -68,9 +78,31 @@ def run_script(script, script_index, binary):
         return process.returncode, log.read()
 
 
+def shows_bug(status, output):
+    return status == 1 and re.search(r"^BUG: ", output, flags=re.MULTILINE)
+
+
+def run_scripts(scripts, core_count, binary):
+    """Returns the result of each script's last attempt. Each has `core_count` cores to itself."""
+    cores, idle_core_sets = sorted(os.sched_getaffinity(0)), queue.Queue()
+    for index in range(max(1, len(cores) // core_count)):
+        idle_core_sets.put(cores[index * core_count :][:core_count])
+
+    def run_attempts(script):
+        core_set = idle_core_sets.get()
+        for _ in range(ATTEMPT_COUNT):
+            if shows_bug(*(result := run_script(script, core_set, binary))):
+                break
+        idle_core_sets.put(core_set)
+        return result
+
+    with ThreadPoolExecutor(idle_core_sets.qsize()) as executor:
+        return dict(zip(scripts, executor.map(run_attempts, scripts), strict=True))
+
+
 @pytest.fixture(scope="module")
 def results(request, binary):
-    """The future result of each selected script. They mostly wait, so several run at once."""
+    """The result of each selected script."""
     items = [
         item
         for item in request.session.items
@@ -79,12 +111,11 @@ def results(request, binary):
     scripts = [
         item.callspec.params["script"] for item in items if not item.get_closest_marker("skip")
     ]
-    with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 2)) as executor:
-        yield {
-            script: executor.submit(run_script, script, script_index, binary)
-            for script_index, script in enumerate(scripts)
-        }
-        executor.shutdown(cancel_futures=True)
+    requirements = read_requirements()
+    load_scripts = [script for script in scripts if "load" in requirements[script]]
+    other_scripts = [script for script in scripts if script not in load_scripts]
+    results = run_scripts(other_scripts, CORES_PER_SCRIPT, binary)
+    return results | run_scripts(load_scripts, CORES_PER_LOAD_SCRIPT, binary)
 
 
 def find_static_defects(directory, cache_directory):
@@ -98,10 +129,8 @@ def find_static_defects(directory, cache_directory):
 
 
 def check_script_result(status, output):
-    if defect := DEFECT_PATTERN.search(output):
-        pytest.fail(f"the script is broken: {defect[0]}\n{output}")
-    if status not in (0, 1) or "Traceback (most recent call last)" in output:
-        pytest.skip(f"the script's set-up ended with status={status}: {output[-200:]}")
+    if status != 0 and not shows_bug(status, output):
+        pytest.fail(f"the script is broken, or its set-up failed: {status=}\n{output}")
     assert status == 0, output
 
 
@@ -122,16 +151,15 @@ def test_broken_script_is_detected(source, tmp_path):
     (tmp_path / "harness.py").touch()
     (tmp_path / "script.py").write_text(source)
     assert find_static_defects(tmp_path, tmp_path / "cache")
-    result = run_script(tmp_path / "script.py", 0, "binary")
-    with pytest.raises((pytest.fail.Exception, pytest.skip.Exception)) as outcome:
+    result = run_script(tmp_path / "script.py", sorted(os.sched_getaffinity(0)), "binary")
+    with pytest.raises(pytest.fail.Exception):
         check_script_result(*result)
-    assert outcome.type is pytest.fail.Exception
 
 
-# Each script has its own timeout, which skips the test. That of pytest would fail it.
+# Each script has its own timeout.
 @pytest.mark.timeout(0)
 @pytest.mark.extended
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue of the README")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue of the README")
 @pytest.mark.parametrize("script", list_scripts())
 def test_script_shows_no_bug(script, results):
-    check_script_result(*results[script].result())
+    check_script_result(*results[script])
