@@ -133,32 +133,30 @@ async fn recover_shards(
     let topology = cluster.get_topology()?;
     let collection = topology.collections.iter().find(|known| known.uuid == uuid);
     let collection = require_field("collection", collection)?;
-    if collection.shards.len() > 1 {
-        let quarantine = Quarantine::open(router, collection).await?;
-        let indexes = BTreeSet::from_iter(overrides.iter().map(|(shard, _)| shard.shard_index));
-        let list_suspect_tenants = async || {
-            let names = quarantine.list_suspect_tenants(&indexes).await?;
-            match names
-                .first()
-                .filter(|_| get_format_version(&shards[0]) < CLUSTER_VERSION_4)
-            {
-                Some(name) => Err(Error::failed_precondition(format!(
-                    "the shards of tenant {name:?} differ, and a quarantine needs cluster version 4"
-                ))),
-                None => Ok(names),
-            }
-        };
-        if let Some(epoch) = overrides.iter().map(|&(_, epoch)| epoch).max() {
-            // A round that cannot finish then adds no log entry.
-            list_suspect_tenants().await?;
-            quarantine.recover_schemas().await?;
-            // Until the epoch rises, routers can write under a lost declaration.
-            quarantine.raise_layout_epoch(epoch).await?;
+    let quarantine = Quarantine::open(router, collection).await?;
+    let indexes = BTreeSet::from_iter(overrides.iter().map(|(shard, _)| shard.shard_index));
+    let list_suspect_tenants = async || {
+        let names = quarantine.list_suspect_tenants(&indexes).await?;
+        match names
+            .first()
+            .filter(|_| get_format_version(&shards[0]) < CLUSTER_VERSION_4)
+        {
+            Some(name) => Err(Error::failed_precondition(format!(
+                "the shards of tenant {name:?} differ, and a quarantine needs cluster version 4"
+            ))),
+            None => Ok(names),
         }
-        quarantine
-            .compare_tenants(&list_suspect_tenants().await?)
-            .await?;
+    };
+    if let Some(epoch) = overrides.iter().map(|&(_, epoch)| epoch).max() {
+        // A round that cannot finish then adds no log entry.
+        list_suspect_tenants().await?;
+        quarantine.recover_schemas().await?;
+        // Until the epoch rises, routers can write under a lost declaration.
+        quarantine.raise_layout_epoch(epoch).await?;
     }
+    quarantine
+        .compare_tenants(&list_suspect_tenants().await?)
+        .await?;
     let proposals = Vec::from_iter(overrides.iter().map(|&(shard, epoch)| {
         propose_command(shard, shard_command::Kind::FinishOverrideEpoch(epoch))
     }));

@@ -126,3 +126,54 @@ async fn router_discards_the_layouts_that_an_override_has_lost() {
         assert_eq!(list_ids(&items), Vec::from_iter(0..16), "{tenant}");
     }
 }
+
+/// Stops node 0 once it has applied all entries of the only shard.
+async fn stop_first_node_after_catch_up(fixture: &mut Fixture) {
+    let check_positions = || async {
+        let first_index = fixture.get_replica_status(0).await.applied_index;
+        for node_index in 1..3 {
+            ensure!(fixture.get_replica_status(node_index).await.applied_index == first_index);
+        }
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_positions).await.unwrap();
+    fixture.cluster.nodes[0].kill().unwrap();
+}
+
+#[tokio::test]
+async fn override_of_the_only_shard_ends_markers_and_cached_layouts() {
+    let spec = CollectionSpec {
+        multi_tenant: true,
+        ..build_spec(1)
+    };
+    let mut fixture = Fixture::start(spec).await;
+    let [marked, declared] = ["marked", "declared"].map(|name| fixture.session.with_tenant(name));
+    let write_marked_item = |mode: UpsertMode| {
+        let mut items = build_items(7..8, 0, &["v1"]);
+        items[0].version = 12_345;
+        let upsert = ConditionalUpsert {
+            items,
+            mode: mode.into(),
+            ..ConditionalUpsert::default()
+        };
+        marked.write(write_request::Operation::ConditionalUpsert(upsert), None)
+    };
+    retry_until_ok(|| marked.upsert(build_items(0..1, 0, &["v1"]))).await;
+    write_marked_item(UpsertMode::MarkAbsent).await.unwrap();
+    stop_first_node_after_catch_up(&mut fixture).await;
+
+    // The lost declaration gets a greater log index than its repetition.
+    for _ in 0..50 {
+        retry_until_ok(|| marked.delete(build_ids([7]))).await;
+    }
+    retry_until_ok(|| declared.declare_tenant_shards(1)).await;
+    retry_until_ok(|| declared.upsert(build_items(0..1, 0, &["v1"]))).await;
+    override_from_first_node(&mut fixture, 1).await;
+
+    let new_session = fixture.open_new_session().with_tenant("declared");
+    retry_until_ok(|| new_session.declare_tenant_shards(1)).await;
+    let result = write_marked_item(UpsertMode::InsertMarked).await;
+    assert_error(result, ErrorCode::FailedPrecondition);
+    assert_eq!(list_ids(&list_items(&marked).await.unwrap()), [0]);
+    retry_until_ok(|| declared.upsert(build_items(1..2, 0, &["v1"]))).await;
+}
