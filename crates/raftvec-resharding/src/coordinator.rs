@@ -22,6 +22,7 @@ enum Stage {
     Release,
     Abort,
     Cancel,
+    DropStaging,
     Finish,
     Done,
 }
@@ -130,6 +131,7 @@ impl Coordinator {
             }
             Stage::Abort => (home, cancel()),
             Stage::Cancel => (self.list_participants(), cancel()),
+            Stage::DropStaging => (self.list_targets_besides_home(), Kind::Finish(true)),
             Stage::Finish => (home, Kind::Finish(true)),
             Stage::Done => return Action::Done,
         };
@@ -172,7 +174,8 @@ impl Coordinator {
             Stage::Commit => Stage::Switch,
             Stage::Switch => Stage::Release,
             Stage::Abort => Stage::Cancel,
-            Stage::Release | Stage::Cancel => Stage::Finish,
+            Stage::Cancel if !self.list_targets_besides_home().is_empty() => Stage::DropStaging,
+            Stage::Release | Stage::Cancel | Stage::DropStaging => Stage::Finish,
             Stage::Finish | Stage::Done => Stage::Done,
         };
         Ok(())
@@ -189,6 +192,13 @@ impl Coordinator {
             return Ok(());
         }
         Err(self.create_schema_error(shard_index))
+    }
+
+    /// The home shard finishes last, since no coordinator continues the attempt afterwards.
+    fn list_targets_besides_home(&self) -> Vec<u32> {
+        let mut targets = self.list_targets();
+        targets.retain(|&index| index != self.home_shard);
+        targets
     }
 
     fn list_participants(&self) -> Vec<u32> {

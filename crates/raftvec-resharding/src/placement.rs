@@ -6,6 +6,8 @@
 //!   answers from rows that another has changed.
 //! - The home shard switches or cancels first, and never does both for one attempt.
 //! - A shard that has ended an attempt refuses its delayed steps, and those of earlier attempts.
+//! - A target deletes the rows of an aborted attempt only after every source has cancelled it. A
+//!   source that has lost its own rows cancels nothing before the tenant is fenced.
 
 mod quarantine_step;
 mod recovery_step;
@@ -17,8 +19,8 @@ use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
 use raftvec_api::move_step::Kind;
 use raftvec_api::sharding::MIN_MOVED_LAYOUT_VERSION;
 use raftvec_api::{
-    Cutover, Error, ErrorCode, MoveStep, MoveTenant, Result, TenantLayout, TenantMove,
-    TenantMoveState, require_field,
+    CLUSTER_VERSION_5, Cutover, Error, ErrorCode, MoveStep, MoveTenant, Result, TenantLayout,
+    TenantMove, TenantMoveState, require_field,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 use serde::Serialize;
@@ -70,6 +72,8 @@ pub struct StepContext<'a> {
     pub shard_index: u32,
     /// Index of the step's log entry.
     pub log_index: u64,
+    /// The cluster version that the shard's log has reached.
+    pub format_version: u32,
     /// The tenant's layout, if this is its home shard.
     pub home_layout: Option<&'a TenantLayout>,
 }
@@ -212,19 +216,28 @@ impl Placement {
             && (version > self.attempt_version || is_enabled(Mutation::AcceptDelayedMoveStep));
         let phase = (version == self.attempt_version).then_some(self.phase);
         let has_switched = (self.layout.as_ref()).is_some_and(|layout| layout.version == version);
+        // Before cluster version 5, no hidden partition outlives the cancellation of its attempt.
+        let (cancel_effect, cleanup_effect) = match context.format_version {
+            CLUSTER_VERSION_5.. => (Effect::None, Effect::DropStaging),
+            _ => (Effect::DropStaging, Effect::None),
+        };
         let (phase, effect) = match (kind, phase) {
             (Kind::Begin(_), _) => return self.begin_attempt(context),
             (Kind::Recover(recovery), _) => return self.apply_recovery(version, recovery, context),
             (Kind::Import(import), _) if import.is_recovery => {
                 return self.check_recovery_import(version, context);
             }
-            (Kind::Finish(_), Some(Phase::Idle)) => return self.finish_attempt(version, context),
+            (Kind::Finish(_), Some(Phase::Idle)) => {
+                self.finish_attempt(version, context);
+                (Phase::Idle, cleanup_effect)
+            }
             (Kind::Stage(_), _) if is_new => (Phase::Staged, Effect::CreateStaging),
             (Kind::Stage(_), Some(Phase::Staged)) => (Phase::Staged, Effect::None),
             (Kind::Import(_), Some(phase @ (Phase::Staged | Phase::Frozen))) => {
                 (phase, Effect::Import)
             }
-            (Kind::Freeze(_), _) if is_new => (Phase::Frozen, Effect::None),
+            // An override may have lost the end of an earlier attempt, whose partition must not be promoted.
+            (Kind::Freeze(_), _) if is_new => (Phase::Frozen, cleanup_effect),
             (Kind::Freeze(_), Some(Phase::Staged | Phase::Frozen)) => (Phase::Frozen, Effect::None),
             (Kind::Switch(cutover), Some(Phase::Frozen)) => {
                 (Phase::Switched, self.switch_layout(cutover, context)?)
@@ -243,7 +256,7 @@ impl Placement {
                         tenant_move.error.clone_from(reason);
                     }
                 });
-                (Phase::Idle, Effect::DropStaging)
+                (Phase::Idle, cancel_effect)
             }
             _ => {
                 return Err(Error::failed_precondition(format!(
@@ -275,7 +288,7 @@ impl Placement {
         Ok(Effect::None)
     }
 
-    fn finish_attempt(&mut self, version: u64, context: &StepContext<'_>) -> Result<Effect> {
+    fn finish_attempt(&mut self, version: u64, context: &StepContext<'_>) {
         self.update_move(version, context, |tenant_move| {
             tenant_move.cutover = None;
             match tenant_move.state() {
@@ -293,7 +306,6 @@ impl Placement {
                 _ => {}
             }
         });
-        Ok(Effect::None)
     }
 
     fn switch_layout(&mut self, cutover: &Cutover, context: &StepContext<'_>) -> Result<Effect> {

@@ -42,6 +42,8 @@ impl View {
         };
         if tenant_name.is_empty() {
             add_to_totals(&mut description, &self.compute_visible_totals()?);
+            (description.repeated_activation_epochs)
+                .clone_from(&self.quarantines.repeated_activation_epochs);
         }
         let declared_names = match tenant_name {
             "" => Vec::from_iter(self.tenants.iter_declared_names()),

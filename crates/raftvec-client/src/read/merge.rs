@@ -340,6 +340,7 @@ pub(crate) fn merge_descriptions(parts: &[Description]) -> Description {
         lacks_schema: false,
         tenant_incarnation: 0,
         default_activations: BTreeMap::new(),
+        repeated_activation_epochs: BTreeMap::new(),
     }
 }
 

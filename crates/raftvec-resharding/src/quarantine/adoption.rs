@@ -6,7 +6,6 @@ use raftvec_api::limits::MAX_RECENT_MOVE_COUNT;
 use raftvec_api::sharding::MIN_MOVED_LAYOUT_VERSION;
 use raftvec_api::{CopyAdoption, Cutover, PartitionKind, TenantLayout};
 
-use super::schema_merge::count_generation_changes;
 use super::{TenantCopy, TenantShards, is_same_layout};
 
 impl TenantShards<'_> {
@@ -34,9 +33,7 @@ impl TenantShards<'_> {
             max_item_version: versions.max().unwrap_or(0),
             ..self.select_tenant_state(copy)
         };
-        // Any shard may have lost changes.
-        let schemas = self.shards.iter().flat_map(|shard| &shard.schema);
-        let schema = schemas.max_by_key(|schema| count_generation_changes(schema));
+        let schema = self.find_newest_schema();
         let refuses_keyed_writes = !self.has_all_results(copy)
             || (self.shards.iter().flat_map(|shard| &shard.quarantines))
                 .any(|known| known.keyed_write_refusals.contains_key(self.tenant));

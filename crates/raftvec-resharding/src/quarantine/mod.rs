@@ -18,12 +18,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raftvec_api::sharding::{MIN_MOVED_LAYOUT_VERSION, get_home_shard, get_initial_layout};
 use raftvec_api::{
-    CollectionSpec, PartitionKind, PartitionState, PlacementState, ShardPlacements, TenantFence,
-    TenantLayout, TenantMove, TenantMoveState,
+    CollectionSpec, PartitionKind, PartitionState, PlacementState, ShardPlacements, ShardSchema,
+    TenantFence, TenantLayout, TenantMove, TenantMoveState,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 
 pub use self::copies::{CopyPart, TenantCopy};
+use self::schema_merge::count_generation_changes;
 pub use self::schema_merge::merge_schemas;
 
 /// What all shards of a collection know about one tenant.
@@ -297,16 +298,19 @@ impl TenantShards<'_> {
     }
 
     fn list_activations(&self, shard_index: u32) -> BTreeSet<&String> {
-        if self.states.contains_key(&shard_index) {
+        let own_schema =
+            (self.shards.get(shard_index as usize)).and_then(|shard| shard.schema.as_ref());
+        if own_schema.is_some() && self.states.contains_key(&shard_index) {
             return (self.get_partition(shard_index).active_generations.iter()).collect();
         }
-        let schemas =
-            (self.shards.get(shard_index as usize)).and_then(|shard| shard.schema.as_ref());
-        BTreeSet::from_iter(
-            schemas
-                .iter()
-                .flat_map(|schema| &schema.default_active_generations),
-        )
+        let schemas = own_schema.or_else(|| self.find_newest_schema()).into_iter();
+        BTreeSet::from_iter(schemas.flat_map(|schema| &schema.default_active_generations))
+    }
+
+    /// Returns the schema that a shard without one adopts. Any shard may have lost changes.
+    fn find_newest_schema(&self) -> Option<&ShardSchema> {
+        let schemas = self.shards.iter().flat_map(|shard| &shard.schema);
+        schemas.max_by_key(|schema| count_generation_changes(schema))
     }
 
     fn iter_fences(&self) -> impl Iterator<Item = Option<&TenantFence>> {

@@ -84,6 +84,7 @@ impl Shard {
         let context = StepContext {
             shard_index: self.index,
             log_index: self.get_position() + 1,
+            format_version: MAX_CLUSTER_VERSION,
             home_layout: (self.index == HOME_SHARD).then_some(layout),
         };
         match state.placement.apply_step(step, &context)? {

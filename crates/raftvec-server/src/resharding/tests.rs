@@ -34,6 +34,9 @@ struct ScheduledWrite {
 type LogEntry = (u32, ShardCommand);
 
 struct TestCollection {
+    spec: CollectionSpec,
+    /// The tenant that moves, and whose items the helpers write and read.
+    tenant: &'static str,
     shards: Vec<Shard>,
     entries: Mutex<Vec<LogEntry>>,
     layout_version: u64,
@@ -46,6 +49,10 @@ struct TestCollection {
 }
 
 impl TestCollection {
+    fn get_home_shard(&self) -> u32 {
+        sharding::get_home_shard(self.tenant, self.spec.shard_count)
+    }
+
     fn create_target(&self, tenant: &str) -> Option<Target> {
         Some(Target {
             tenant: tenant.into(),
@@ -112,8 +119,8 @@ impl TestCollection {
     }
 
     fn get_move(&self) -> TenantMove {
-        let [home, ..] = list_shard_indexes();
-        self.shards[home as usize].find_move(TENANT).unwrap()
+        let home = &self.shards[self.get_home_shard() as usize];
+        home.find_move(self.tenant).unwrap()
     }
 
     /// A write that a freeze delays stays scheduled.
@@ -133,10 +140,16 @@ struct TestShards(Mutex<TestCollection>);
 
 impl TestShards {
     fn new() -> Self {
-        let spec = create_collection_spec();
+        Self::from_spec(create_collection_spec())
+    }
+
+    /// The shards from `spec.shard_count` on are added ones.
+    fn from_spec(spec: CollectionSpec) -> Self {
         let create_shard = |index| Shard::new(ShardConfig::new("uuid", spec.clone(), index));
         Self(Mutex::new(TestCollection {
             shards: (0..SHARD_COUNT).map(create_shard).collect(),
+            spec,
+            tenant: TENANT,
             entries: Mutex::default(),
             layout_version: 0,
             overridden_shards: Default::default(),
@@ -144,6 +157,22 @@ impl TestShards {
             call_count: 0,
             scheduled_writes: Vec::new(),
         }))
+    }
+
+    fn get_tenant(&self) -> &'static str {
+        self.0.lock().tenant
+    }
+
+    fn request_move(&self, targets: &[u32]) {
+        let collection = self.0.lock();
+        let request = Operation::MoveTenant(MoveTenant::from_operator(targets.to_vec()));
+        (collection.write(collection.get_home_shard(), collection.tenant, request)).unwrap();
+    }
+
+    /// Continues from the home shard's record of the move.
+    fn create_coordinator(&self) -> Coordinator {
+        let collection = self.0.lock();
+        Coordinator::new(collection.get_home_shard(), collection.get_move(), "")
     }
 
     fn begin_call(&self) -> MutexGuard<'_, TestCollection> {
@@ -160,13 +189,10 @@ impl TestShards {
 
     /// `shards` forwards the coordinator's calls to `self`.
     async fn move_tenant_through(&self, shards: &dyn MoveShards, targets: &[u32]) {
-        let [home, ..] = list_shard_indexes();
-        let request = Operation::MoveTenant(MoveTenant::from_operator(targets.to_vec()));
-        self.0.lock().write(home, TENANT, request).unwrap();
+        self.request_move(targets);
         let get_move = || self.0.lock().get_move();
         while get_move().is_running() {
-            let mut coordinator = Coordinator::new(home, get_move(), "");
-            _ = run_actions(shards, &mut coordinator).await;
+            _ = run_actions(shards, &mut self.create_coordinator()).await;
         }
         let ended = get_move();
         assert_eq!(ended.state(), TenantMoveState::Finished);
@@ -182,7 +208,8 @@ impl MoveShards for TestShards {
         step: MoveStep,
         _: Duration,
     ) -> Result<(u32, PartitionState)> {
-        let response = (self.begin_call()).write(shard_index, TENANT, Operation::MoveStep(step))?;
+        let tenant = self.get_tenant();
+        let response = (self.begin_call()).write(shard_index, tenant, Operation::MoveStep(step))?;
         Ok((shard_index, *response.partition.unwrap()))
     }
 
@@ -197,7 +224,8 @@ impl MoveShards for TestShards {
             row_keys,
             is_staged: false,
         });
-        match self.begin_call().read(shard_index, TENANT, operation)? {
+        let tenant = self.get_tenant();
+        match self.begin_call().read(shard_index, tenant, operation)? {
             read_response::Result::Rows(rows) => Ok(rows),
             other => panic!("unexpected result {other:?}"),
         }

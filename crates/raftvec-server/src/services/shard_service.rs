@@ -145,12 +145,10 @@ impl ShardService {
             )
             .await
             .map_err(|error| Error::unavailable(error.to_string()))?;
-        // A move cannot commit its copy, since the shard refuses the freeze.
+        // Only the recovery may see the shortened state. A move would take its lost rows for deleted ones.
         if !matches!(
             request.operation,
-            Some(
-                read_request::Operation::ListPlacements(_) | read_request::Operation::ExportRows(_)
-            )
+            Some(read_request::Operation::ListPlacements(_))
         ) {
             wait_for_override_recovery(&shard).await?;
         }

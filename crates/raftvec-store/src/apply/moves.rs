@@ -30,6 +30,7 @@ impl State {
         let context = StepContext {
             shard_index: view.config.shard_index,
             log_index: view.applied_index,
+            format_version: view.format_version,
             home_layout: home_layout.as_ref(),
         };
         let mut placement = view.copy_placement(name);
@@ -42,6 +43,9 @@ impl State {
                         return Err(Error::unavailable("another tenant is switching shards"));
                     }
                     self.view.adopt_schema(schema)?;
+                }
+                if self.view.format_version >= raftvec_api::CLUSTER_VERSION_5 {
+                    self.remove_rows(&staging_name)?;
                 }
                 self.view.create_tenant(&staging_name);
             }

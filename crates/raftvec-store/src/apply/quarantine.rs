@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use raftvec_api::quarantine_action::Kind;
 use raftvec_api::{
-    CopyAdoption, Cutover, Error, PartitionKind, QuarantineStep, Result, TenantFence,
+    CLUSTER_VERSION_5, CopyAdoption, Cutover, Error, PartitionKind, QuarantineStep, Result,
+    ShardSchema, TenantFence,
 };
 use raftvec_mutation::{Mutation, is_enabled};
 use raftvec_resharding::{Placement, StepContext};
@@ -69,15 +70,9 @@ impl State {
         self.remove_rows(&get_staging_name(name))?;
         if adoption.kept_partition() == PartitionKind::None {
             self.remove_rows(name)?;
-            if let Some(schema) = adoption
-                .schema
-                .as_ref()
-                .filter(|_| cutover.layout.is_some())
-                && let Err(error) = self.view.adopt_schema(schema)
-            {
-                // The schema's source may have lost entries too.
-                tracing::warn!(%error, "the shard keeps its schema");
-            }
+        }
+        if let (Some(schema), Some(_)) = (&adoption.schema, &cutover.layout) {
+            (self.view).adopt_first_schema(schema, adoption.kept_partition())?;
         }
         if adoption.is_member {
             self.adopt_tenant_state(name, &cutover)?;
@@ -87,6 +82,7 @@ impl State {
             let context = StepContext {
                 shard_index,
                 log_index: view.applied_index,
+                format_version: view.format_version,
                 home_layout: view.is_home_shard(name).then_some(&own_layout),
             };
             let mut placement = view.copy_placement(name);
@@ -116,6 +112,23 @@ impl State {
 }
 
 impl View {
+    /// Precedes the adoption of a layout, which makes the schema of an added shard final.
+    fn adopt_first_schema(&mut self, schema: &ShardSchema, kept: PartitionKind) -> Result<()> {
+        let has_version_5 = self.format_version >= CLUSTER_VERSION_5;
+        let may_adopt = match has_version_5 {
+            true => !self.has_schema(),
+            false => kept == PartitionKind::None,
+        };
+        if may_adopt && let Err(error) = self.adopt_schema(schema) {
+            // The schema's source may have lost entries too.
+            tracing::warn!(%error, "the shard keeps its generations");
+            if has_version_5 {
+                self.merge_settings(schema)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the activations of `cutover`, or else the shard's own, or else any generation. An
     /// active generation must have a vector for each row, which old rows may lack.
     pub(super) fn select_activations(&self, name: &str, cutover: &Cutover) -> Vec<String> {

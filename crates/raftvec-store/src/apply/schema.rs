@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use raftvec_api::{Error, Result, ShardSchema};
+use raftvec_api::{CLUSTER_VERSION_5, Error, Result, ShardSchema};
 
 use crate::generation::check_generation_spec;
 use crate::view::View;
@@ -60,6 +60,9 @@ impl View {
     }
 
     /// Applies the changes that lead to `schema`. It fails if this shard has adopted a later one.
+    ///
+    /// From cluster version 5 it deletes no vector, since a hidden partition may be the only copy of
+    /// its tenant. A generation that stays for that reason fails the moves to this shard.
     pub(super) fn adopt_schema(&mut self, schema: &ShardSchema) -> Result<()> {
         schema
             .generations
@@ -80,6 +83,11 @@ impl View {
         }
         if let (Ok(index), Some(name)) = (self.find_generation(""), &schema.first_generation) {
             name.clone_into(&mut self.generations[index].metadata.spec.name);
+        }
+        let loses_vectors = (self.generations.iter())
+            .any(|known| !is_kept(known.get_name()) && known.vectors.live.row_count > 0);
+        if loses_vectors && self.format_version >= CLUSTER_VERSION_5 {
+            return self.merge_schema(schema);
         }
         // Additions precede drops, because each id is the number of generations that there have been.
         for spec in &schema.generations {

@@ -1,7 +1,11 @@
 //! Repeats the changes to all tenants that `force-rejoin` has lost, without deleting a vector.
 
+use std::sync::Arc;
+
 use raftvec_api::limits::MAX_GENERATION_COUNT;
-use raftvec_api::{Result, SchemaRecovery, ShardSchema, TenantPolicy, require_field};
+use raftvec_api::{
+    CLUSTER_VERSION_5, Result, SchemaRecovery, ShardSchema, TenantPolicy, require_field,
+};
 
 use crate::generation::check_generation_spec;
 use crate::view::View;
@@ -15,15 +19,43 @@ impl View {
         if recovery.override_epoch <= self.last_override.epoch || !self.has_schema() {
             return Ok(());
         }
+        let earlier_ids = self.list_default_generation_ids();
+        self.merge_schema(schema)?;
+        if self.format_version >= CLUSTER_VERSION_5 {
+            let epochs = &mut Arc::make_mut(&mut self.quarantines).repeated_activation_epochs;
+            for metadata in self.generations.iter().map(|known| &known.metadata) {
+                if metadata.is_active_by_default != earlier_ids.contains(&metadata.id) {
+                    epochs.insert(metadata.spec.name.clone(), recovery.override_epoch);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn list_default_generation_ids(&self) -> Vec<u64> {
+        let generations = self.generations.iter().map(|known| &known.metadata);
+        Vec::from_iter(
+            generations.filter_map(|known| known.is_active_by_default.then_some(known.id)),
+        )
+    }
+
+    /// Applies the changes that lead to `schema`, except those that would delete or misname a vector.
+    pub(super) fn merge_schema(&mut self, schema: &ShardSchema) -> Result<()> {
+        self.merge_settings(schema)?;
+        if !self.has_vectors_of_unknown_name(schema) {
+            self.recover_generations(schema);
+            self.recover_activations(schema);
+        }
+        Ok(())
+    }
+
+    /// Takes the tenant policy and the payload indexes of `schema`.
+    pub(super) fn merge_settings(&mut self, schema: &ShardSchema) -> Result<()> {
         if self.has_explicit_tenants != schema.has_explicit_tenants {
             let is_explicit = schema.has_explicit_tenants;
             self.set_tenant_policy(&TenantPolicy { is_explicit })?;
         }
         self.replace_payload_indexes(schema);
-        if !self.has_vectors_of_unknown_name(schema) {
-            self.recover_generations(schema);
-            self.recover_activations(schema);
-        }
         Ok(())
     }
 
@@ -39,7 +71,8 @@ impl View {
 
     /// A dropped generation stays while it has vectors, which may be the only ones of their items.
     fn recover_generations(&mut self, schema: &ShardSchema) {
-        if let (Ok(index), Some(name)) = (self.find_generation(""), &schema.first_generation) {
+        let first_name = (schema.first_generation.as_ref()).or(schema.dropped_generations.first());
+        if let (Ok(index), Some(name)) = (self.find_generation(""), first_name) {
             name.clone_into(&mut self.generations[index].metadata.spec.name);
         }
         for name in &schema.dropped_generations {

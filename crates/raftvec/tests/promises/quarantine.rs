@@ -35,6 +35,7 @@ async fn find_node_index(fixture: &Fixture, shard_index: u32) -> usize {
     node_index.unwrap()
 }
 
+/// Returns before the shard has recovered.
 async fn override_shard(fixture: &Fixture, node_index: usize) {
     let client = fixture.cluster.connect().unwrap();
     let check_serving = || async {
@@ -53,7 +54,6 @@ async fn override_shard(fixture: &Fixture, node_index: usize) {
         wait_until(OVERRIDE_RETRY_INTERVAL, check_serving).await
     };
     wait_until(TIMEOUT, force_rejoin).await.unwrap();
-    fixture.cluster.wait_until_ready().await.unwrap();
 }
 
 pub fn list_tenant_names(home_shard: u32) -> impl Iterator<Item = String> {
@@ -107,6 +107,7 @@ pub async fn roll_back_shard(
     }
     node.start().unwrap();
     override_shard(fixture, node_index).await;
+    fixture.cluster.wait_until_ready().await.unwrap();
     let session = fixture.open_new_session();
     retry_until_ok(|| session.describe(Describe { list_tenants: true })).await;
 }
@@ -471,8 +472,16 @@ async fn wiped_shard_regains_the_generations_and_accepts_a_move() {
 }
 
 async fn activate_with_key(session: &Session, key: u8) -> Result<WriteResponse> {
+    change_with_key(session, Activate("v2".into()), key).await
+}
+
+async fn change_with_key(
+    session: &Session,
+    kind: generation_change::Kind,
+    key: u8,
+) -> Result<WriteResponse> {
     let operation = write_request::Operation::ChangeGeneration(GenerationChange {
-        kind: Some(Activate("v2".into())),
+        kind: Some(kind),
         ..GenerationChange::default()
     });
     let write_id = WriteId {
@@ -542,4 +551,97 @@ async fn retry_of_a_superseded_change_does_not_apply_on_an_overridden_shard() {
     activate_with_key(&session, 2).await.unwrap();
     let result = tenant.upsert(build_items(0..1, 0, &["v1"])).await;
     assert!(result.unwrap_err().message.contains("v2"));
+}
+
+#[tokio::test]
+async fn retry_of_an_activation_that_the_recovery_has_not_repeated_is_not_acknowledged() {
+    let mut fixture = start_fixture().await;
+    let session = fixture.open_new_session();
+    retry_until_ok(|| session.change_generation(Add(build_generation("v2")))).await;
+    activate_with_key(&session, 1).await.unwrap();
+    let tenant = session.with_tenant(list_tenant_names(1).next().unwrap());
+    tenant.create_tenant().await.unwrap();
+    (tenant.change_generation(Deactivate("v2".into())).await).unwrap();
+    let disk = copy_disk(&mut fixture, 1).await;
+    retry_until_ok(|| session.change_generation(Deactivate("v2".into()))).await;
+    activate_with_key(&session, 2).await.unwrap();
+    roll_back_shard(&mut fixture, disk).await;
+
+    let result = activate_with_key(&fixture.open_new_session(), 2).await;
+    let error = assert_error(result, ErrorCode::OutcomeUnknown);
+    assert!(error.message.contains("precedes force-rejoin"), "{error}");
+}
+
+#[tokio::test]
+async fn retry_that_is_new_to_an_intact_shard_keeps_later_activations_on_an_overridden_one() {
+    let mut fixture = start_fixture().await;
+    let session = fixture.open_new_session();
+    retry_until_ok(|| session.change_generation(Add(build_generation("v2")))).await;
+    activate_with_key(&session, 1).await.unwrap();
+    let disk = copy_disk(&mut fixture, 1).await;
+    let missed_node = find_node_index(&fixture, 2).await;
+    fixture.cluster.nodes[missed_node].kill().unwrap();
+    let deactivate =
+        async |session: Session| change_with_key(&session, Deactivate("v2".into()), 2).await;
+    let first_tenant = session.with_tenant(list_tenant_names(0).next().unwrap());
+    let send_first_attempt = || async {
+        deactivate(session.with_timeout(SHORT_TIMEOUT))
+            .await
+            .unwrap_err();
+        first_tenant.upsert(build_items(0..1, 0, &["v1"])).await
+    };
+    retry_until_ok(send_first_attempt).await;
+    fixture.start_stopped_nodes().await;
+    roll_back_shard(&mut fixture, disk).await;
+
+    let session = fixture.open_new_session();
+    let tenant = session.with_tenant(list_tenant_names(1).next().unwrap());
+    tenant.create_tenant().await.unwrap();
+    (tenant.change_generation(Activate("v2".into())).await).unwrap();
+    deactivate(session).await.unwrap();
+    let result = tenant.upsert(build_items(0..1, 0, &["v1"])).await;
+    assert!(result.unwrap_err().message.contains("v2"));
+}
+
+#[tokio::test]
+async fn overridden_shard_exports_no_row_to_a_move_before_it_has_recovered() {
+    let mut fixture = start_fixture().await;
+    let name = list_tenant_names(1).next().unwrap();
+    let session = fixture.session.with_tenant(&name);
+    retry_until_ok(|| session.upsert(build_items(0..3, 0, &["v1"]))).await;
+    let client = fixture.cluster.connect().unwrap();
+    let uuid = session.get_token().unwrap().collection_uuid;
+    let caller = (ShardCaller::new(&client, COLLECTION, &uuid, &name).await).unwrap();
+    let source_node = find_node_index(&fixture, 1).await;
+    let third_node = find_node_index(&fixture, 2).await;
+    let node = &mut fixture.cluster.nodes[source_node];
+    node.kill().unwrap();
+    node.wipe_disk().unwrap();
+    node.start().unwrap();
+    let check_catalog = || async {
+        let status = fixture.cluster.nodes[source_node].get_status().await?;
+        ensure!(
+            status
+                .catalog_replica
+                .is_some_and(|replica| replica.phase == "serving")
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_catalog).await.unwrap();
+    // The recovery cannot fence a tenant without this shard.
+    fixture.cluster.nodes[third_node].kill().unwrap();
+    override_shard(&fixture, source_node).await;
+
+    let export = read_request::Operation::ExportRows(RowExport::default());
+    let check_refusal = || async {
+        let error = caller
+            .read(1, &export, 3 * SHORT_TIMEOUT)
+            .await
+            .unwrap_err();
+        ensure!(error.message.contains("after force-rejoin"), "{error}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_refusal).await.unwrap();
+    fixture.start_stopped_nodes().await;
+    retry_until_ok(|| caller.read(1, &export, SHORT_TIMEOUT)).await;
 }

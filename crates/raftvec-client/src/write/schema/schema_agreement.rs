@@ -197,20 +197,35 @@ pub(super) async fn should_skip_overridden_shards(
         return Ok(false);
     };
     let responses = || results.iter().flat_map(|(_, result)| result);
+    // The earliest result dates the first attempt. A shard that was added after an override lacks its epoch.
+    let initial_shard_count = route.collection.spec.shard_count.max(1);
+    let first_attempt_epoch = (results.iter())
+        .filter(|(index, _)| *index < initial_shard_count)
+        .filter_map(|(_, result)| Some(result.as_ref().ok()?.override_epoch))
+        .min()
+        .unwrap_or(0);
     let is_later_override = |(_, result): &(u32, Result<WriteResponse>)| {
-        (result.as_ref()).is_err_and(|error| {
-            responses().all(|response| response.override_epoch < error.layout_epoch)
-        })
+        (result.as_ref()).is_err_and(|error| first_attempt_epoch < error.layout_epoch)
     };
     if !lost_results.iter().any(is_later_override) {
         return Ok(false);
     }
-    // The recovery of the schema has repeated it, but only if it changed the default.
+    // The recovery of the schema has repeated it only if that changed the shard's default.
     if lost_results.iter().all(is_later_override)
         && responses().all(|response| response.has_changed_default)
         && !parts.iter().any(|part| has_other_value(part, operation))
     {
-        return Ok(true);
+        let lost_route = route.with_layout(TenantLayout {
+            shard_indexes: lost_results.iter().map(|(index, _)| *index).collect(),
+            ..TenantLayout::default()
+        });
+        let has_repeated = |part: &Description| {
+            part.repeated_activation_epochs.get(name) > Some(&first_attempt_epoch)
+        };
+        let lost_parts = describe_shards(&lost_route, Describe::default()).await?;
+        if lost_parts.iter().all(has_repeated) {
+            return Ok(true);
+        }
     }
     Err(Error::failed_precondition(format!(
         "this change of generation {name:?} precedes force-rejoin, and a retry could undo tenants' \

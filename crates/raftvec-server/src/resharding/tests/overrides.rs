@@ -1,5 +1,7 @@
 //! Rolls back the logs of real shards as `force-rejoin` can, and runs the quarantine on them.
 
+mod aborted_moves;
+mod added_shards;
 mod interruptions;
 mod schemas;
 mod sequences;
@@ -70,11 +72,21 @@ fn open_quarantine<'a>(shards: impl CollectionShards + 'a) -> Quarantine<'a> {
 
 impl TestShards {
     fn from_entries<'a>(entries: impl IntoIterator<Item = &'a LogEntry>) -> Self {
-        let shards = Self::new();
+        Self::new().apply_entries(entries)
+    }
+
+    fn apply_entries<'a>(self, entries: impl IntoIterator<Item = &'a LogEntry>) -> Self {
         for (shard_index, command) in entries {
-            _ = shards.0.lock().apply_command(*shard_index, command);
+            _ = self.0.lock().apply_command(*shard_index, command);
         }
-        shards
+        self
+    }
+
+    fn open_quarantine(&self) -> Quarantine<'_> {
+        Quarantine {
+            spec: self.0.lock().spec.clone(),
+            ..open_quarantine(self)
+        }
     }
 
     fn list_entries(&self) -> Vec<LogEntry> {
@@ -91,14 +103,15 @@ impl TestShards {
         let kept_entries = entries.iter().enumerate().filter(|(count, entry)| {
             (kept_counts.iter()).all(|(index, kept_count)| *index != entry.0 || count < kept_count)
         });
-        let shards = Self::from_entries(kept_entries.map(|(_, entry)| entry));
+        let spec = self.0.lock().spec.clone();
+        let shards = Self::from_spec(spec).apply_entries(kept_entries.map(|(_, entry)| entry));
         shards.0.lock().overridden_shards = kept_counts.iter().map(|pair| pair.0).collect();
         shards
     }
 
     /// Recovers the overridden shards in turn, as if each had another leader.
     async fn recover_shards(&self) {
-        let quarantine = open_quarantine(self);
+        let quarantine = self.open_quarantine();
         let overridden_shards = self.0.lock().overridden_shards.clone();
         for index in overridden_shards {
             quarantine.recover_schemas().await.unwrap();
@@ -116,16 +129,16 @@ impl TestShards {
 
     /// Returns no copy unless the tenant is fenced.
     async fn list_copies(&self) -> Vec<TenantCopy> {
-        let mut tenants = open_quarantine(self)
-            .list_tenants(Some(TENANT))
+        let mut tenants = (self.open_quarantine())
+            .list_tenants(Some(self.get_tenant()))
             .await
             .unwrap();
         tenants.pop().map_or_else(Vec::new, |tenant| tenant.copies)
     }
 
     async fn keep_copy(&self, copy: &TenantCopy) {
-        let choices = [(TENANT.to_owned(), copy.clone())];
-        open_quarantine(self).keep_copies(&choices).await.unwrap();
+        let choices = [(self.get_tenant().to_owned(), copy.clone())];
+        self.open_quarantine().keep_copies(&choices).await.unwrap();
     }
 
     fn describe_placements(&self, shard_index: u32) -> ShardPlacements {
@@ -138,8 +151,10 @@ impl TestShards {
 
     /// Routes later requests with the home shard's layout, and returns it.
     fn refresh_layout(&self) -> TenantLayout {
-        let [home, ..] = list_shard_indexes();
+        let tenant = self.get_tenant();
+        let home = self.0.lock().get_home_shard();
         let mut placements = self.describe_placements(home);
+        placements.tenants.retain(|state| state.tenant == tenant);
         let moved = placements.tenants.pop().and_then(|state| state.layout);
         let declared = placements
             .records
@@ -154,10 +169,10 @@ impl TestShards {
     }
 
     fn write_items(&self, ids: Range<u64>, create_operation: impl Fn(u64) -> Operation) {
-        let layout = self.refresh_layout();
+        let (layout, tenant) = (self.refresh_layout(), self.get_tenant());
         for id in ids {
             let index = sharding::get_item_shard(&id.into(), &layout.shard_indexes);
-            (self.0.lock().write(index, TENANT, create_operation(id))).unwrap();
+            (self.0.lock().write(index, tenant, create_operation(id))).unwrap();
         }
     }
 
@@ -174,12 +189,13 @@ impl TestShards {
     }
 
     fn export_partition(&self, shard_index: u32, is_staged: bool) -> Items {
+        let tenant = self.get_tenant();
         let export_rows = |row_keys| {
             let operation = read_request::Operation::ExportRows(RowExport {
                 row_keys,
                 is_staged,
             });
-            match self.0.lock().read(shard_index, TENANT, operation) {
+            match self.0.lock().read(shard_index, tenant, operation) {
                 Ok(read_response::Result::Rows(rows)) => rows,
                 other => panic!("unexpected result {other:?}"),
             }

@@ -3,7 +3,7 @@
 use super::*;
 
 impl TestShards {
-    fn get_schema(&self, shard_index: u32) -> ShardSchema {
+    pub(super) fn get_schema(&self, shard_index: u32) -> ShardSchema {
         self.describe_placements(shard_index).schema.unwrap()
     }
 
@@ -53,7 +53,7 @@ impl TestShards {
     }
 }
 
-fn list_vectors(names: &[&str]) -> Vec<Vector> {
+pub(super) fn list_vectors(names: &[&str]) -> Vec<Vector> {
     Vec::from_iter(names.iter().map(|name| Vector::new(*name, &[1.0])))
 }
 
