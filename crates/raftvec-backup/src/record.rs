@@ -3,11 +3,12 @@
 use std::collections::HashSet;
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use jiff::Timestamp;
 use jiff::tz::Offset;
 use prost::Message;
 use raftvec_api::CollectionSpec;
+use raftvec_resources::{Reservation, get_memory_budget};
 use raftvec_snapshot::{FileRef, Manifest, format_data_file_name};
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +128,21 @@ impl fmt::Display for ShardFile {
             format_data_file_name(self.file)
         )
     }
+}
+
+/// Reserves what a hash table of files allocates when it grows to `entry_count` entries. The budget
+/// measures the table afterwards, so the result can be dropped once the entries are inserted.
+pub(crate) fn reserve_file_table(
+    entry_count: usize,
+    capacity: usize,
+) -> Result<Reservation<'static>> {
+    let slot_count = match entry_count > capacity {
+        true => (entry_count * 8 / 7).next_power_of_two(),
+        false => 0,
+    };
+    let byte_count = slot_count * (size_of::<(ShardFile, Timestamp)>() + 1);
+    let reservation = get_memory_budget().reserve_response(byte_count as u64);
+    reservation.map_err(|refusal| anyhow!("the names of {entry_count} files do not fit; add memory, or shorten the retention: {refusal}"))
 }
 
 /// `manifests` are in shard index order.

@@ -3,19 +3,17 @@
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use jiff::Timestamp;
-use raftvec_resources::{Reservation, get_memory_budget};
 use raftvec_snapshot::Manifest;
 
 use crate::BackupStore;
+use crate::bucket::REMOVAL_BATCH_SIZE;
 use crate::record::{
     BackupRecord, ShardFile, format_record_name, list_shard_files, parse_backup_id,
+    reserve_file_table,
 };
 use crate::storage::Storage;
-
-/// The keys of one `DeleteObjects` request.
-pub(crate) const REMOVAL_BATCH_SIZE: usize = 1_000;
 
 /// The ids of the backups that [`BackupStore::remove_old_backups`] has neither counted nor removed.
 #[derive(Debug, Default)]
@@ -106,21 +104,6 @@ impl BackupStore {
         let list_used_files = async || index.list_used_files(self, spared_ids).await;
         self.storage.remove_unused_files(list_used_files).await
     }
-}
-
-/// Reserves what a hash table of files allocates when it grows to `entry_count` entries. The budget
-/// measures the table afterwards, so the result can be dropped once the entries are inserted.
-pub(crate) fn reserve_file_table(
-    entry_count: usize,
-    capacity: usize,
-) -> Result<Reservation<'static>> {
-    let slot_count = match entry_count > capacity {
-        true => (entry_count * 8 / 7).next_power_of_two(),
-        false => 0,
-    };
-    let byte_count = slot_count * (size_of::<(ShardFile, Timestamp)>() + 1);
-    let reservation = get_memory_budget().reserve_response(byte_count as u64);
-    reservation.map_err(|refusal| anyhow!("the names of {entry_count} files do not fit; add memory, or shorten the retention: {refusal}"))
 }
 
 /// Remembers the newest record that lists each file, so that each record is read once.

@@ -117,7 +117,8 @@ pub async fn restore_items(
     let generations = target.describe(Describe::default()).await?.generations;
     let source_generations = source.describe(Describe::default()).await?.generations;
     let selection = options.only.as_deref().map(|path| {
-        ItemSelection::read(path, &tenant, options).with_context(|| format!("--only {path:?}"))
+        ItemSelection::read(path, &tenant, options.undelete, options.overwrite)
+            .with_context(|| format!("--only {path:?}"))
     });
     let restore = ItemRestore {
         source,

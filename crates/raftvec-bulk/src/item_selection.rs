@@ -8,7 +8,6 @@ use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use raftvec_api::{Item, ItemId};
 
-use crate::ItemRestoreOptions;
 use crate::json_lines::JsonLinesReader;
 
 const READ_ROW_COUNT: usize = 2_048;
@@ -21,7 +20,12 @@ pub(crate) struct ItemSelection {
 }
 
 impl ItemSelection {
-    pub fn read(path: &Path, tenant: &str, options: &ItemRestoreOptions) -> Result<Self> {
+    pub fn read(
+        path: &Path,
+        tenant: &str,
+        should_undelete: bool,
+        should_overwrite: bool,
+    ) -> Result<Self> {
         let mut reader = JsonLinesReader::new(File::open(path)?, &ProgressBar::hidden())?;
         let mut selection = Self {
             versions: HashMap::new(),
@@ -41,16 +45,12 @@ impl ItemSelection {
                 );
                 let is_bare = row.item.version == 0 && row.marker_id == 0;
                 ensure!(
-                    !is_bare || !options.undelete && !options.overwrite,
+                    !is_bare || !should_undelete && !should_overwrite,
                     "{position}: field {} is missing, so a later change of the item would go \
                      unnoticed; make a list from this file with --only and --list, and review it",
-                    if options.undelete {
-                        "marker"
-                    } else {
-                        "version"
-                    }
+                    if should_undelete { "marker" } else { "version" }
                 );
-                if options.undelete && row.item.version == 0 {
+                if should_undelete && row.item.version == 0 {
                     let marker_id = *selection.marker_id.get_or_insert(row.marker_id);
                     ensure!(
                         row.marker_id == marker_id,

@@ -12,9 +12,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use raftvec_snapshot::{decode_record, encode_record};
 
-use super::{Bucket, CONCURRENT_REQUEST_COUNT, get_name};
-use crate::record::{RECORD_SUFFIX, ShardFile, parse_shard_name};
-use crate::retention::{REMOVAL_BATCH_SIZE, reserve_file_table};
+use super::{Bucket, CONCURRENT_REQUEST_COUNT, REMOVAL_BATCH_SIZE, get_name};
+use crate::record::{RECORD_SUFFIX, ShardFile, parse_shard_name, reserve_file_table};
 
 pub(super) const CLAIM_DIRECTORY: &str = "claims";
 const CLAIM_VERSION: u32 = 1;

@@ -29,6 +29,8 @@ use crate::clock::ClockSample;
 
 /// Requests without data that one operation sends at a time.
 const CONCURRENT_REQUEST_COUNT: usize = 32;
+/// The keys of one `DeleteObjects` request.
+pub(crate) const REMOVAL_BATCH_SIZE: usize = 1_000;
 
 /// Clones share their connections. Names are relative to the prefix.
 #[derive(Clone)]

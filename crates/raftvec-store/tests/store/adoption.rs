@@ -19,6 +19,14 @@ fn create_shards(generations: &[&str], is_multi_tenant: bool) -> [Replica; 2] {
 }
 
 pub fn restore_shards(shards: &[Replica; 2], is_point_in_time: bool) -> [Replica; 2] {
+    restore_with_repairs(shards, is_point_in_time, |_, _| {})
+}
+
+pub fn restore_with_repairs(
+    shards: &[Replica; 2],
+    is_point_in_time: bool,
+    extend_repairs: impl Fn(&[ShardMetadata], &mut [ShardRepair]),
+) -> [Replica; 2] {
     let snapshots = shards.each_ref().map(|shard| {
         let repository = create_repository();
         (shard.try_save(&repository).unwrap(), repository)
@@ -28,7 +36,8 @@ pub fn restore_shards(shards: &[Replica; 2], is_point_in_time: bool) -> [Replica
             &snapshots[(shard_index ^ shards[0].config.shard_index) as usize];
         ShardMetadata::load(repository, snapshot.manifest()).unwrap()
     });
-    let repairs = plan_repairs(&shards[0].config.spec, metadata.into(), is_point_in_time);
+    let mut repairs = plan_repairs(&shards[0].config.spec, metadata.to_vec(), is_point_in_time);
+    extend_repairs(&metadata, &mut repairs);
     [0, 1].map(|index| {
         let (shard, (snapshot, repository)) = (&shards[index], &snapshots[index]);
         let adoption = Adoption {

@@ -144,15 +144,61 @@ fn move_survives_a_restore_after_every_step_and_hides_its_copies() {
     assert_eq!(collection.shards[0].shard.get_item_count(), 0);
 }
 
+fn save_metadata(collection: &Collection) -> [ShardMetadata; 2] {
+    collection.shards.each_ref().map(|shard| {
+        let repository = create_repository();
+        let snapshot = shard.try_save(&repository).unwrap();
+        ShardMetadata::load(&repository, snapshot.manifest()).unwrap()
+    })
+}
+
+#[test]
+fn erasure_separates_the_same_backups_at_every_step_of_later_moves() {
+    let mut collection = Collection::new();
+    let spec = collection.shards[0].config.spec.clone();
+    let before = save_metadata(&collection);
+    collection.shards[0].write(delete_ids(0..100));
+    collection.shards[0].write(upsert_ids(0..10, &["a"]));
+    let after = save_metadata(&collection);
+    for shard_index in [1, 0] {
+        let mut coordinator = collection.request_move(&[shard_index]).unwrap();
+        while collection.run_action(&mut coordinator).unwrap() {
+            let newest = save_metadata(&collection);
+            assert!(has_tenant_been_emptied(
+                TENANT, &spec, &before, &newest, true
+            ));
+            assert!(!has_tenant_been_emptied(
+                TENANT, &spec, &after, &newest, true
+            ));
+        }
+    }
+}
+
+#[test]
+fn omitted_tenant_keeps_its_mark_when_the_restore_ends_its_move() {
+    let mut collection = Collection::new();
+    let spec = collection.shards[0].config.spec.clone();
+    let omit_tenant = |shards: &[ShardMetadata], repairs: &mut [ShardRepair]| {
+        for repair in &mut *repairs {
+            repair.deleted_tenants.push(TENANT.into());
+        }
+        raftvec_store::plan_deletion_marks(TENANT, &spec, shards, repairs);
+    };
+    let mut coordinator = collection.request_move(&[1]).unwrap();
+    while collection.run_action(&mut coordinator).unwrap() {
+        let shards = crate::adoption::restore_with_repairs(&collection.shards, true, omit_tenant);
+        let mut restored = Collection { shards };
+        while restored.get_move().is_running() {
+            let coordinator = Coordinator::new(0, restored.get_move(), COORDINATOR_LOSS_REASON);
+            restored.run_attempt(coordinator).unwrap();
+        }
+        (restored.select_moved_tenant(1))
+            .assert_refused(upsert_ids(0..1, &["a"]), ErrorCode::NotFound);
+    }
+}
+
 #[test]
 fn tenant_has_items_in_a_backup_at_every_step_of_its_move() {
-    let save_metadata = |collection: &Collection| {
-        collection.shards.each_ref().map(|shard| {
-            let repository = create_repository();
-            let snapshot = shard.try_save(&repository).unwrap();
-            ShardMetadata::load(&repository, snapshot.manifest()).unwrap()
-        })
-    };
     let mut collection = Collection::new();
     let mut backups = vec![save_metadata(&collection)];
     let mut coordinator = collection.request_move(&[1]).unwrap();

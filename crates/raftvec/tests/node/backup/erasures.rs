@@ -188,20 +188,19 @@ async fn list_fails_if_its_marker_ends_between_two_pages() -> Result<()> {
         path.display()
     );
     // Each of these ends the marker, and the list has 20 pages.
+    let has_ended = std::sync::atomic::AtomicBool::new(false);
     let delete_repeatedly = async {
-        loop {
-            if let Err(error) = tenant
-                .delete_by_filter(Filter::match_any("number", [-1_i64]))
-                .await
-            {
-                break error;
-            }
+        while !has_ended.load(Ordering::Relaxed) {
+            (tenant.delete_by_filter(Filter::match_any("number", [-1_i64]))).await?;
         }
+        anyhow::Ok(())
     };
-    let error = tokio::select! {
-        error = delete_repeatedly => return Err(error.into()),
-        result = fixture.run_client_command(&command) => result.unwrap_err(),
+    let list_items = async {
+        let result = fixture.run_client_command(&command).await;
+        has_ended.store(true, Ordering::Relaxed);
+        Ok(result.unwrap_err())
     };
+    let (error, ()) = tokio::try_join!(list_items, delete_repeatedly)?;
     assert!(
         error
             .to_string()

@@ -30,6 +30,16 @@ async fn read_payloads(session: &Session) -> Result<[String; 6]> {
     Ok(payloads)
 }
 
+/// Returns a tenant with the ids 0 to 5, of which the collection `before` has a copy.
+async fn start_with_copy() -> Result<(Fixture, Session)> {
+    let fixture = Fixture::start(1).await?;
+    let tenant = fixture.open_session("passages")?.with_tenant("acme");
+    tenant.upsert(create_items(0..6)).await?;
+    fixture.run_command("backup passages").await?;
+    fixture.run_command("restore --collection before").await?;
+    Ok((fixture, tenant))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn restore_of_one_tenant_changes_only_what_its_options_select() -> Result<()> {
     let fixture = Fixture::start(1).await?;
@@ -181,12 +191,8 @@ async fn items_from_before_a_rename_are_compared_and_restored_with_their_vectors
 
 #[tokio::test(flavor = "multi_thread")]
 async fn overwrite_skips_an_item_that_is_edited_after_its_comparison() -> Result<()> {
-    let fixture = Fixture::start(1).await?;
-    let tenant = fixture.open_session("passages")?.with_tenant("acme");
-    tenant.upsert(create_items(0..6)).await?;
+    let (fixture, tenant) = start_with_copy().await?;
     let mut expected = read_payloads(&tenant).await?;
-    fixture.run_command("backup passages").await?;
-    fixture.run_command("restore --collection before").await?;
     for id in 0..3 {
         edit_item(&tenant, id, r#"{"edit":1}"#).await?;
     }
@@ -348,12 +354,8 @@ async fn undelete_refuses_a_list_after_a_delete_by_filter() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn file_of_ids_lists_changed_items_and_is_refused_for_overwriting() -> Result<()> {
-    let fixture = Fixture::start(1).await?;
-    let tenant = fixture.open_session("passages")?.with_tenant("acme");
-    tenant.upsert(create_items(0..6)).await?;
+    let (fixture, tenant) = start_with_copy().await?;
     let mut expected = read_payloads(&tenant).await?;
-    fixture.run_command("backup passages").await?;
-    fixture.run_command("restore --collection before").await?;
     for id in [1, 2] {
         edit_item(&tenant, id, r#"{"edit":1}"#).await?;
     }

@@ -9,6 +9,8 @@ use super::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn point_has_exactly_the_writes_before_its_id() -> Result<()> {
     const POINT_COUNT: usize = 12;
+    // One scroll of `read_contents` returns them all.
+    const MAX_ITEM_COUNT: u64 = 90_000;
     const WRITER_COUNT: u64 = 6;
     let fixture = BucketFixture::start(1).await?;
     fixture.start_backup(3_600).await?;
@@ -18,7 +20,9 @@ async fn point_has_exactly_the_writes_before_its_id() -> Result<()> {
     let is_finished = std::sync::atomic::AtomicBool::new(false);
     let write_items = async |_| {
         let tenant = fixture.open_session("passages")?.with_tenant("acme");
-        while !is_finished.load(Ordering::Relaxed) {
+        while !is_finished.load(Ordering::Relaxed)
+            && next_id.load(Ordering::Relaxed) < MAX_ITEM_COUNT
+        {
             let (id, start) = (next_id.fetch_add(1, Ordering::Relaxed), Timestamp::now());
             tenant.upsert(create_items(id..id + 1)).await?;
             intervals

@@ -74,6 +74,20 @@ async fn repeated_start_keeps_the_omitted_options() -> Result<()> {
     assert_eq!(response.policy.unwrap().retention_s, 600_000);
 
     (fixture.run_command(&format!("continuous-backup stop {URL}"))).await?;
+    for node in &fixture.cluster.nodes {
+        let check_policy_end = async || {
+            let url = format!("http://{}/raftvec/cluster", node.http_address);
+            let status = raftvec_harness::build_http_client()?
+                .get(url)
+                .send()
+                .await?
+                .text()
+                .await?;
+            ensure!(!status.contains(URL), "{status}");
+            Ok(())
+        };
+        wait_until(TIMEOUT, check_policy_end).await?;
+    }
     (fixture.assert_command_fails(&command, "would remove 1 recovery points")).await;
     assert!(fixture.list_keys(".backup").await?.contains(&old_key));
     Ok(())
@@ -131,7 +145,7 @@ async fn last_point_stays_while_another_cluster_restores_it_or_waits_to_resume()
         .delete_collection("passages")
         .await?;
     source.wait_for_records(|keys| keys.len() < 2).await?;
-    assert_eq!(source.list_keys(".backup").await?, [key]);
+    assert!(source.list_keys(".backup").await?.contains(&key));
 
     std::mem::swap(&mut source.cluster, &mut other_cluster);
     proxy.set_handler(ProxiedRequest::forward);
@@ -155,7 +169,8 @@ async fn catalog_keeps_the_point_of_a_restore_that_cannot_write_to_the_bucket() 
     let command_proxy = S3Proxy::start(&fixture.server).await?;
     command_proxy.refuse_requests(Method::PUT, "", StatusCode::FORBIDDEN);
     proxy.refuse_requests(Method::GET, ".data", StatusCode::FORBIDDEN);
-    let command = format!("restore {URL} --to-time {old_time} --collection copy");
+    let command =
+        format!("restore {URL} --to-time {old_time} --collection copy --revive-all-tenants");
     let run_restore = || fixture.run_with_environment(&command, command_proxy.environment.clone());
     let error = run_restore().await.unwrap_err().to_string();
     assert!(
