@@ -17,4 +17,4 @@
 
 **What remains.** The command of 0.4.0 still sends its default, which a node cannot tell from a chosen value.
 
-**Test.** `repeated_start_keeps_the_omitted_options`. It was not run without the fix, with which it does not compile; the finder's script fails on 0.4.0.
+**Test.** `repeated_start_keeps_the_omitted_options`. On the binary of 0.4.0 it fails at the first output, which lacks the policy; the finder's script shows the loss there.

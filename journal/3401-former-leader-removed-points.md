@@ -16,4 +16,4 @@ of the 24 passes of a retention period.
 
 **What remains.** A request that was confirmed just before a `stop` can still execute. It removes only points that had expired under the policy of that moment.
 
-**Test.** `catalog_leader_without_a_majority_removes_no_point`. The finder's script fails on 0.4.0; the Rust test was not run without the fix.
+**Test.** `catalog_leader_without_a_majority_removes_no_point`. It fails on the binary of 0.4.0.

@@ -28,4 +28,4 @@ outage longer than the retention. That point now stays for an hour after a leade
 **What remains.** A restore of a point that has already expired can lose the race with a removal request that is in progress.
 
 **Tests.** `point_stays_while_a_restore_reads_its_state_files`, `last_point_stays_while_another_cluster_restores_it_or_waits_to_resume` and
-`catalog_keeps_the_point_of_a_restore_that_cannot_write_to_the_bucket`. The finder's script fails on 0.4.0; the Rust tests were not run without the fix.
+`catalog_keeps_the_point_of_a_restore_that_cannot_write_to_the_bucket`. All fail on the binary of 0.4.0, the last already at the missing warning.

@@ -18,5 +18,4 @@ Keeping the claim only when the call returns an error misses the retries. A seco
 
 **What remains.** A request that the bucket executes over 10 minutes late can outlive its claim.
 
-**Tests.** `record_that_arrives_after_its_command_has_failed_has_its_files` and `timeout_grows_with_the_body_and_leaves_the_change_unresolved`. The finder's script
-fails on 0.4.0; the Rust tests were not run without the fix.
+**Tests.** `record_that_arrives_after_its_command_has_failed_has_its_files` and `timeout_grows_with_the_body_and_leaves_the_change_unresolved`. The tests with real nodes fail on the binary of 0.4.0.

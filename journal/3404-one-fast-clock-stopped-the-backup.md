@@ -25,4 +25,4 @@ alert fires, and the refusal precedes the capture instead of following the uploa
 **What remains.** A single node that starts with a wrong clock misdates its points. `raftvec backup` uses the clock of its own machine.
 
 **Tests.** `fast_clock_of_the_catalog_leader_neither_misdates_nor_expires_a_point`, `one_wrong_clock_does_not_change_the_time`, `samples_from_before_a_suspension_do_not_outvote_the_local_clock` and
-`age_grows_while_a_point_from_the_future_blocks_the_backup`. The finder's script fails on 0.4.0; the Rust tests were not run without the fix.
+`age_grows_while_a_point_from_the_future_blocks_the_backup`. The tests with real nodes fail on the binary of 0.4.0.

@@ -18,4 +18,4 @@ whole millisecond has begun in that time, and it becomes the id. The proof does 
 **Cost.** A point's pause of writes is up to 1 ms and one round longer. The writes to a collection with one shard, which never paused, now do so for each point.
 Manual backups are unchanged.
 
-**Test.** `point_has_exactly_the_writes_before_its_id`. The finder's script fails on 0.4.0; the Rust test was not run without the fix.
+**Test.** `point_has_exactly_the_writes_before_its_id`. It fails on the binary of 0.4.0.

@@ -20,5 +20,5 @@ The cluster's id follows the encoded specification as a field whose number is re
 
 **What remains.** A third cluster cannot tell one cluster's first backups from those of a successor.
 
-**Test.** `clusters_that_share_a_directory_neither_remove_nor_restore_each_others_backups`. `keep_removes_only_unlisted_objects_and_damage_stops_a_restore` now
+**Test.** `clusters_that_share_a_directory_neither_remove_nor_restore_each_others_backups`, which fails on the binary of 0.4.0. `keep_removes_only_unlisted_objects_and_damage_stops_a_restore` now
 recreates the collection in its own cluster, and is otherwise unchanged.

@@ -16,4 +16,4 @@ A fixed limit on the points in progress was rejected: a few first uploads, which
 
 **What remains.** The expiry's index still has an entry for each retained file.
 
-**Test.** `largest_number_of_policies_shares_two_threads_on_a_small_node`. The finder's script fails on 0.4.0; the Rust test was not run without the fix.
+**Test.** `largest_number_of_policies_shares_two_threads_on_a_small_node`. It fails on the binary of 0.4.0.

@@ -26,4 +26,4 @@ The inference remains only for backups from before version 5, whose later erasur
 **What remains.** The shards share no order of events. So deleting a split tenant's last items by id, and then inserting one on a shard that had none, looks like the
 reverse order, and is not noticed. Conversely, a split tenant whose shards were emptied at different times is omitted; every item of the backup has been deleted then.
 
-**Tests.** `emptied_tenants_are_omitted_despite_new_items_and_moves_and_live_ones_are_not` and `erasure_separates_the_same_backups_at_every_step_of_later_moves`. The finders' four scripts fail on 0.4.0; the Rust test was not run without the fix.
+**Tests.** `emptied_tenants_are_omitted_despite_new_items_and_moves_and_live_ones_are_not` and `erasure_separates_the_same_backups_at_every_step_of_later_moves`. The tests with real nodes fail on the binary of 0.4.0.

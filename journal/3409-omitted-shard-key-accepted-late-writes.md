@@ -13,4 +13,4 @@ marks. The marks are part of the restore's name, so a resumed run cannot mark on
 
 It needs cluster version 5, because a node of 0.4.0 would ignore the field on its shards.
 
-**Tests.** `omitted_shard_key_refuses_late_writes_on_all_its_shards` and `omitted_tenant_keeps_its_mark_when_the_restore_ends_its_move`. The finders' script fails on 0.4.0; the Rust test was not run without the fix.
+**Tests.** `omitted_shard_key_refuses_late_writes_on_all_its_shards` and `omitted_tenant_keeps_its_mark_when_the_restore_ends_its_move`. The tests with real nodes fail on the binary of 0.4.0.

@@ -10,4 +10,4 @@ the permission to delete, backups succeeded for 15 minutes, and then all failed.
 **Fix.** An expired claim that cannot be removed is ignored. The errors name the conditional put, or `DeleteObjects` and its permission, and the manual requires both.
 An unconditional put would let two owners reserve one prefix, so there is no fallback.
 
-**Test.** `store_without_a_feature_is_reported_with_its_name`. It does not reach an expired claim, which needs a store whose clock can be set.
+**Test.** `store_without_a_feature_is_reported_with_its_name`, which fails on the binary of 0.4.0. It does not reach an expired claim, which needs a store whose clock can be set.

@@ -24,4 +24,4 @@ Keeping a tombstone of each ended marker would not cover a move, whose target ne
 
 **Fix.** A line with neither `version` nor `marker` selects its id in any state. `--overwrite` refuses it, as `--undelete` did, since a later edit would go unnoticed.
 
-**Test.** `file_of_ids_lists_changed_items_and_is_refused_for_overwriting`. The finders' two scripts fail on 0.4.0; the Rust tests were not run without the fixes.
+**Test.** `file_of_ids_lists_changed_items_and_is_refused_for_overwriting`. The tests with real nodes fail on the binary of 0.4.0.

@@ -9,4 +9,4 @@
 **Fix.** They share `Topology::resolve_collection`. A command resolves the alias once, so a switch cannot split its work between two collections, and a continuous backup
 stays with the collection that it started with. `restore-items` compares the resolved names before it refuses equal ones.
 
-**Test.** `commands_accept_an_alias`. The finder's script fails on 0.4.0; the Rust test was not run without the fix.
+**Test.** `commands_accept_an_alias`. It fails on the binary of 0.4.0.

@@ -12,4 +12,4 @@ without memory. Either failure makes the backup take the next replica, and is re
 **What remains.** A hung disk goes unnoticed while the node writes nothing to its log. A long save on one shard still delays the capture of all. A point can still reuse an object
 that was damaged within its [verification period](2031-verifying-reused-objects.md).
 
-**Tests.** `points_continue_from_another_replica_while_the_disk_of_their_source_hangs` and `upload_to_a_bucket_fails_instead_of_waiting_forever_for_memory`.
+**Tests.** `points_continue_from_another_replica_while_the_disk_of_their_source_hangs` and `upload_to_a_bucket_fails_instead_of_waiting_forever_for_memory`. Both fail on the binary of 0.4.0.

@@ -12,4 +12,4 @@ command sends it for the whole collection before the first copy, and for each sh
 
 **What remains.** This is a check, not a reservation. Concurrent restores or writes can still take the space between the check and the copy.
 
-**Test.** `restore_that_exceeds_a_disk_is_refused_before_it_copies_a_file`. It was not run without the fix.
+**Test.** `restore_that_exceeds_a_disk_is_refused_before_it_copies_a_file`. On the binary of 0.4.0 it fails, with another refusal. The finder's script fills real disks.
