@@ -45,6 +45,16 @@ pub(crate) fn rotate_vector(vector: &mut [f32]) {
     }
 }
 
+/// Returns the greatest error of a cosine that is estimated from the leading components of rotated vectors, apart
+/// from noise. The components beyond the first window reach those only through its overlap with the second, which
+/// is small if `length` is just under a power of two (journal 3603).
+pub(crate) fn bound_mixing_error(length: usize) -> f32 {
+    let length_ratio = length as f32 / (1 << length.ilog2()) as f32;
+    let lost_share = (length_ratio - 1.0).powi(2);
+    // A row with more energy in those components has a greater scale, which makes up for the loss.
+    lost_share * (1.0 - length_ratio.recip()).sqrt()
+}
+
 #[inline(always)]
 fn apply_hadamard_transform(values: &mut [f32]) {
     for block in values.as_chunks_mut().0 {

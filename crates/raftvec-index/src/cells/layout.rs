@@ -2,6 +2,7 @@
 
 use crate::config::IndexConfig;
 use crate::metric::Metric;
+use crate::rotation::bound_mixing_error;
 
 /// The rows whose sketches are interleaved, and the cells whose routing codes are.
 pub(super) const LANE_COUNT: usize = 16;
@@ -25,6 +26,8 @@ pub(super) const CODE_HEADER_BYTES: usize = 8;
 const MAX_LOW_DIMENSION: usize = 256;
 /// A sketch covers at least one dimension in this many, because its error grows with that ratio.
 const DIMENSIONS_PER_SKETCH_BIT: usize = 3;
+/// The squared mean of the magnitude of a unit Gaussian.
+const SIGN_GAIN: f32 = std::f32::consts::FRAC_2_PI;
 
 /// A uniform quantizer that is optimal for a unit Gaussian.
 #[derive(Clone, Copy)]
@@ -106,10 +109,16 @@ impl Layout {
     /// Like [`Quantizer::get_product_error`], for a sketch. The variance is that of the signs' error, plus that
     /// of the dimensions without a sign.
     pub fn get_sketch_error(self) -> f32 {
-        // The squared mean of the magnitude of a unit Gaussian.
-        const SIGN_GAIN: f32 = std::f32::consts::FRAC_2_PI;
         let share = self.get_sign_count() as f32 / self.dimension as f32;
         (share * (1.0 - SIGN_GAIN * share)).sqrt()
+    }
+
+    /// Returns, in the same unit, the greatest systematic error of a sketch. It has only leading components, so it
+    /// underestimates the part of a product that the last components of the original vectors contribute.
+    pub fn get_max_sketch_bias(self) -> f32 {
+        let norm_per_scale =
+            self.get_sign_count() as f32 * (SIGN_GAIN / self.dimension as f32).sqrt();
+        bound_mixing_error(self.dimension) * norm_per_scale
     }
 
     /// Returns the size of the sketches of `LANE_COUNT` rows: their signs, and a line of factors.

@@ -8,11 +8,14 @@ use crate::cells::lanes::TINY;
 use crate::cells::layout::Layout;
 use crate::metric::Metric;
 
-/// The error bounds are this many standard deviations wide, plus `EXTRA_BOUND_WIDTH / k^EXTRA_WIDTH_EXPONENT`.
-/// With a small k, most results are close to the k-th score, and similar queries miss the same row.
+/// The error bounds are this many standard deviations wide, plus an extra width. Similar queries share a
+/// row's error, and up to `MAX_SMALL_K` one row that they all miss breaks the recall promise. Beyond that,
+/// the extra width falls in proportion to k (journal 3606).
 const BOUND_WIDTH: f32 = 2.3;
-const EXTRA_BOUND_WIDTH: f32 = 1.3;
-const EXTRA_WIDTH_EXPONENT: f32 = 0.75;
+const EXTRA_SKETCH_WIDTH: f32 = 1.7;
+/// A code's error is smaller, so fewer results are within it of the k-th score.
+const EXTRA_CODE_WIDTH: f32 = 1.3;
+const MAX_SMALL_K: usize = 20;
 /// With fewer dimensions, the rotated components repeat a few values, whose errors add up. The bounds are
 /// then up to `MAX_BOUND_FACTOR` times as wide.
 const MIN_REGULAR_DIMENSION: f32 = 64.0;
@@ -60,18 +63,20 @@ impl EncodedQuery {
     pub fn new(layout: Layout, frame: &Frame, vector: &[f32], k: usize) -> Option<Self> {
         let (values, conversion) = frame.transform_query(layout, vector)?;
         let factor = (MIN_REGULAR_DIMENSION / layout.unpadded_dimension as f32).sqrt();
-        let bound_width = (BOUND_WIDTH + EXTRA_BOUND_WIDTH / (k as f32).powf(EXTRA_WIDTH_EXPONENT))
-            * factor.clamp(1.0, MAX_BOUND_FACTOR);
+        let extra_share = MAX_SMALL_K as f32 / k.max(MAX_SMALL_K) as f32;
+        let [sketch_width, code_width] = [EXTRA_SKETCH_WIDTH, EXTRA_CODE_WIDTH]
+            .map(|extra| (BOUND_WIDTH + extra_share * extra) * factor.clamp(1.0, MAX_BOUND_FACTOR));
+        let deviation = layout.get_sketch_error();
         let tables = SignTables::new(&values);
         Some(Self {
             layout,
-            table_error: bound_width * tables.compute_rounding_error(layout.get_sign_count()),
+            table_error: sketch_width * tables.compute_rounding_error(layout.get_sign_count()),
             tables,
             bytes: ByteVector::new(layout, &values),
             values,
             conversion,
-            sketch_error: bound_width * layout.get_sketch_error(),
-            code_error: bound_width * layout.row_quantizer.get_product_error(),
+            sketch_error: (sketch_width * deviation).max(layout.get_max_sketch_bias() + deviation),
+            code_error: code_width * layout.row_quantizer.get_product_error(),
         })
     }
 

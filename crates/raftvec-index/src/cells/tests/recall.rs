@@ -4,7 +4,7 @@ use rand::prelude::*;
 
 use super::fixture::{Filter, Fixture};
 use crate::cells::Placement;
-use crate::metric::Metric;
+use crate::metric::{Metric, normalize_vector};
 use crate::tests::data::{DistantTopics, Generator, LargeTopics, list_seeds, map_components};
 use crate::tests::fixture::METRICS;
 
@@ -230,6 +230,68 @@ fn recall_holds_if_the_norms_of_one_table_span_many_orders_of_magnitude() {
             }
             let queries = vectors.split_off(10_000);
             Fixture::build(metric, vectors).assert_recall(&queries, &[1, 10], Filter::None);
+        }
+    }
+}
+
+/// Returns unit vectors with topics and a decaying spectrum in a random subspace, and isotropic noise.
+fn sample_embeddings(dimension: usize, count: usize, seed: u64) -> Vec<Vec<f32>> {
+    const LATENT_DIMENSION: usize = 96;
+    let mut generator = Generator::new(dimension, seed);
+    let basis = generator.sample_gaussian(LATENT_DIMENSION);
+    let mut latent_generator = Generator::with_cluster_count(LATENT_DIMENSION, seed + 1, 100);
+    let mut vectors = generator.sample_gaussian(count);
+    for (vector, latent) in vectors
+        .iter_mut()
+        .zip(latent_generator.sample_clustered(count))
+    {
+        for (direction, weight) in basis.iter().zip(latent) {
+            (vector.iter_mut().zip(direction)).for_each(|(value, term)| *value += weight * term);
+        }
+        normalize_vector(vector);
+    }
+    vectors
+}
+
+#[test]
+fn recall_holds_for_concatenated_embeddings_and_queries_of_one_part() {
+    const ROW_COUNT: usize = 6000;
+    for seed in list_seeds(33) {
+        for [first_dimension, second_dimension] in [
+            [512, 256],
+            [768, 128],
+            [1024, 768],
+            [1536, 384],
+            [2048, 1024],
+            [3072, 768],
+            [3840, 128],
+        ] {
+            let mut vectors = sample_embeddings(first_dimension, ROW_COUNT + 40, seed);
+            let second_parts = sample_embeddings(second_dimension, vectors.len(), seed + 2);
+            (vectors.iter_mut().zip(second_parts)).for_each(|(vector, part)| vector.extend(part));
+            let queries = vectors.split_off(ROW_COUNT);
+            let partial_queries = map_components(queries.clone(), |axis, value| {
+                f32::from(axis >= first_dimension) * value
+            });
+            let fixture = Fixture::build(Metric::Cosine, vectors);
+            for queries in [queries, partial_queries] {
+                fixture.assert_recall(&queries, &[1, 10, 100], Filter::None);
+            }
+        }
+    }
+}
+
+#[test]
+fn recall_holds_in_each_small_table_for_queries_that_resemble_each_other() {
+    for seed in list_seeds(34) {
+        for (metric, dimension) in [(Metric::Dot, 768), (Metric::Cosine, 128)] {
+            let mut generator = Generator::new(dimension, seed);
+            for _ in 0..1000 {
+                let fixture = Fixture::build(metric, generator.sample_gaussian(150));
+                let centers = generator.sample_gaussian(1);
+                let queries = generator.sample_around(&centers, 10, 0.1);
+                fixture.assert_recall(&queries, &[5], Filter::None);
+            }
         }
     }
 }
