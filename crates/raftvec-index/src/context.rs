@@ -22,6 +22,9 @@ pub(crate) struct Context {
     pub uses_cells: AtomicBool,
     pub graph_sizes: GraphSizes,
     pub audit_budget: Arc<AuditBudget>,
+    /// Whether a calibrated beam answers before audits have verified its class. Only tests set it, which would
+    /// otherwise check the recall of scans instead of the graph's (journal 3605).
+    pub trusts_calibration: bool,
     /// A query avoids a scan that is expected to take this long: maintenance runs its audit.
     pub long_scan_time: Duration,
     /// The bits of the f32 that multiplies the calibrated margins.
@@ -76,6 +79,7 @@ impl Context {
             uses_cells: AtomicBool::new(false),
             graph_sizes: GraphSizes::default(),
             audit_budget: AuditBudget::get_shared(),
+            trusts_calibration: false,
             long_scan_time: Duration::from_millis(1),
             effort_factor: AtomicU32::new(1f32.to_bits()),
             file_sizes: FileSizes::default(),

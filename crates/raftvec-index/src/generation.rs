@@ -246,15 +246,14 @@ impl GenerationIndex {
         rows: &impl RowSource,
         filter: Option<RowFilter<'_>>,
     ) -> Result<Vec<Neighbor>, SearchError> {
-        let ResultCount { k, effective_k } = count.into();
+        let count @ ResultCount { k, .. } = count.into();
         let tenants = self.tenants.load();
         let Some(tenant) = tenants.get(&tenant).filter(|_| k > 0) else {
             return Ok(Vec::new());
         };
-        let effective_k = effective_k.clamp(1, k);
         let request = SearchRequest {
             query,
-            count: ResultCount { k, effective_k },
+            count: count.resolve_defaults(),
             rows,
             filter,
         };

@@ -52,8 +52,7 @@ const TRANSLATED_BEAM_WIDTH: usize = 32;
 
 /// One query on the records of one table.
 pub(crate) struct RecordSearch<'a, R> {
-    k: usize,
-    effective_k: usize,
+    count: ResultCount,
     table: &'a Table,
     graph: &'a Graph<'a>,
     vector: &'a [f32],
@@ -83,7 +82,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
     pub fn new(
         (table, state, graph): (&'a Table, &'a SearchState, &'a Graph<'a>),
         (vector, query): (&'a [f32], &'a EncodedQuery),
-        ResultCount { k, effective_k }: ResultCount,
+        count: ResultCount,
         filter: &'a TableFilter<'a, R>,
     ) -> Self {
         let has_sketches = query.get_min_precision() == Precision::Coarse
@@ -96,8 +95,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             cost_model = cost_model.without_sketches();
         }
         Self {
-            k,
-            effective_k,
+            count,
             table,
             graph,
             vector,
@@ -130,7 +128,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         let length = filter
             .candidate_scan
             .map_or(slot_count, |scan| scan.candidate_count);
-        let mut collector = Collector::new(self.k);
+        let mut collector = Collector::new(self.count.k);
         self.scan_lists(&mut collector, scan, length, |consume| {
             filter.visit_candidates(consume)
         });
@@ -150,10 +148,10 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             self.filter.prefetch_slots(scan.source, slots);
         };
         if length.saturating_sub(MIN_SKETCH_SCAN_LENGTH) / MIN_SKETCH_SCAN_LENGTH_PER_RESULT
-            >= self.k
+            >= self.count.k
             && self.has_sketches
             && let Some(query) =
-                SketchQuery::new(self.query, self.table.context.config.metric, self.k)
+                SketchQuery::new(self.query, self.table.context.config.metric, self.count.k)
         {
             let mut sketch_scan = SketchScan::new(scan, &query, collector, prefetch_tests);
             visit_lists(&mut |slots| sketch_scan.offer_slots(slots));
@@ -181,7 +179,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             return None;
         }
         let PossibleMatches { accepted, untested } = self.search_graph()?;
-        let (mut collector, accepts) = (Collector::new(self.k), &|_| true);
+        let (mut collector, accepts) = (Collector::new(self.count.k), &|_| true);
         collector.scan_list(Scan { accepts, ..scan }, &accepted);
         collector.scan_list(scan, &untested);
         // No measurement has covered the order among this many candidates.
@@ -217,7 +215,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
         let factor = f32::from_bits(self.table.context.effort_factor.load(Ordering::Relaxed));
         let change_count = (!self.is_audited).then_some(self.counters.change_count);
         let effective_rank = self.compute_effective_rank(rank);
-        let mut effort = if self.effective_k < self.k {
+        let mut effort = if self.count.effective_k < self.count.k {
             (self.calibrations).get_merged_effort(effective_rank, features, change_count)
         } else {
             (self.calibrations).get_effort(effective_rank, features, change_count)
@@ -232,7 +230,8 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
 
     /// Returns how many of the nearest `rank` nodes hold the matches whose recall matters.
     fn compute_effective_rank(&self, rank: usize) -> usize {
-        rank.saturating_mul(self.effective_k).div_ceil(self.k)
+        rank.saturating_mul(self.count.effective_k)
+            .div_ceil(self.count.k)
     }
 
     /// Returns the least effort for the nearest `rank` nodes, unless a scan is likely to be cheaper
@@ -337,9 +336,9 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
     /// Returns `None` if the beam has fewer than `effective_k` matches.
     fn classify_query(&self, search: &mut BeamSearch) -> Option<AuditClass> {
         let last_index = (search.iter_match_indexes(|slot| self.filter.accepts_slot(slot)))
-            .nth(self.effective_k - 1)?;
+            .nth(self.count.effective_k - 1)?;
         Some(AuditClass::new(
-            self.effective_k,
+            self.count,
             self.filter.estimate_rows_per_match() != Some(1),
             self.is_truncated,
             search.compute_tail_distance(last_index + 1),
@@ -354,7 +353,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             return Some(0);
         };
         let last_index = (search.iter_match_indexes(|slot| self.filter.accepts_slot(slot)))
-            .nth(self.effective_k - 1)?;
+            .nth(self.count.effective_k - 1)?;
         let translations =
             regions.translate_query(self.vector, search.compute_squared_distance(last_index));
         let cost = translations.len() * TRANSLATED_BEAM_WIDTH * self.cost_model.expansion_cost;
@@ -379,16 +378,16 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             .filter
             .candidate_scan
             .map_or(0, |scan| scan.rows_per_candidate);
-        if rows_per_match > 1 && self.find_effort(self.k * rows_per_match, 0).is_none() {
+        if rows_per_match > 1 && self.find_effort(self.count.k * rows_per_match, 0).is_none() {
             // The matches may be near the query, so a first beam is tried if it costs little.
-            let trial_cost =
-                self.find_effort(self.k, 0)?.mean_width * self.cost_model.expansion_cost as f32;
+            let trial_cost = self.find_effort(self.count.k, 0)?.mean_width
+                * self.cost_model.expansion_cost as f32;
             if MIN_SCAN_TO_TRIAL_RATIO * trial_cost > self.get_scan_cost() as f32 {
                 return None;
             }
         }
         let mut search = BeamSearch::new(self.graph, self.query, &[]);
-        let mut rank = (self.k as f32 / self.counters.live_share) as usize;
+        let mut rank = (self.count.k as f32 / self.counters.live_share) as usize;
         let mut region_cost = None;
         loop {
             let covered_rank = self.expand_search(&mut search, rank)?;
@@ -396,19 +395,19 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
             if rows_per_match <= 1 {
                 self.filter.prefetch_slots(
                     self.graph.slots,
-                    &Vec::from_iter(search.iter_slots().take(rank + self.k / 2)),
+                    &Vec::from_iter(search.iter_slots().take(rank + self.count.k / 2)),
                 );
             }
             self.filter
                 .prefetch_tests(search.iter_slots().take(rank + rank / 2));
             let width = search.get_width();
             let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
-            rank = match measure_rank(indexes, self.k) {
+            rank = match measure_rank(indexes, self.count.k) {
                 MatchRank::Measured(actual_rank)
                     if self.compute_effective_rank(actual_rank) <= covered_rank =>
                 {
                     let indexes = search.iter_match_indexes(|slot| self.filter.accepts_slot(slot));
-                    let near_index = indexes.take(self.k.min(NEAR_MATCH_COUNT)).last()?;
+                    let near_index = indexes.take(self.count.k.min(NEAR_MATCH_COUNT)).last()?;
                     if search.reassess_query(near_index) {
                         continue;
                     }
@@ -420,7 +419,8 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
                     }
                     if self.is_audited && self.plan.is_none() {
                         let class = self.classify_query(&mut search)?;
-                        let plan = (self.table.audit.plan_search(class)?)
+                        let trusts_calibration = self.table.context.trusts_calibration;
+                        let plan = (self.table.audit.plan_search(class, trusts_calibration)?)
                             .with_margin_factor(self.recorded_margin_factor);
                         if self.plan.insert(plan).margin_factor > 1.0 {
                             continue;
@@ -432,7 +432,7 @@ impl<'a, R: RowSource> RecordSearch<'a, R> {
                 }
                 MatchRank::Measured(actual_rank) => actual_rank,
                 MatchRank::TooFewMatches { match_count } => {
-                    let expected_rank = (width + rows_per_match) * self.k / (match_count + 1);
+                    let expected_rank = (width + rows_per_match) * self.count.k / (match_count + 1);
                     self.find_effort(expected_rank, width)?;
                     (expected_rank / 2).clamp(width, MAX_RANK_GROWTH * width)
                 }

@@ -63,7 +63,7 @@ mod write_pacer;
 
 pub use block_bitmap::{BlockBitmap, SLOTS_PER_BLOCK};
 pub use cells::Placement;
-pub use config::{IndexConfig, ResultCount};
+pub use config::{IndexConfig, ResultCount, ResultSelection};
 pub use file::{IndexCapture, SavedIndex};
 pub use file_store::{FileId, FileStore};
 pub use filter::{RowFilter, SearchFilter, SlotBlock, SlotFilter};

@@ -38,14 +38,21 @@ pub(crate) struct SearchKey(u64);
 impl SearchKey {
     pub fn new(
         query: &[f32],
-        ResultCount { k, effective_k }: ResultCount,
+        count: ResultCount,
         rows_per_match: Option<usize>,
         change_count: u64,
     ) -> Self {
-        let [k, effective_k, rows_per_match] =
-            [k, effective_k, rows_per_match.unwrap_or(0)].map(|value| value as u64);
-        let fields = [k, effective_k, rows_per_match, change_count];
-        let seed = xxh3_64_with_seed(bytemuck::cast_slice(&fields), 0);
+        let selection = count.selection;
+        let fields = [
+            count.k,
+            count.effective_k,
+            selection.shard_count,
+            selection.merged_k,
+            selection.min_kept_count,
+            (selection.score_threshold).map_or(usize::MAX, |score| score.to_bits() as usize),
+            rows_per_match.unwrap_or(0),
+        ];
+        let seed = xxh3_64_with_seed(bytemuck::cast_slice(&fields), change_count);
         Self(xxh3_64_with_seed(bytemuck::cast_slice(query), seed))
     }
 }

@@ -19,10 +19,12 @@ use crate::table_state::SearchState;
 
 /// A graph that lacks a greater share of the rows saves too little.
 const MAX_UNLINKED_SHARE: f32 = 0.25;
+/// The unsaved work, in linked rows, as which an outdated verdict counts. That makes a snapshot due without writes.
+const OUTDATED_VERDICT_LINK_COUNT: u64 = 1000;
 
 pub(crate) struct SearchRequest<'a, R> {
     pub query: &'a [f32],
-    /// `k` is positive, and `effective_k` from 1 to `k`.
+    /// Its defaults are resolved.
     pub count: ResultCount,
     pub rows: &'a R,
     pub filter: Option<RowFilter<'a>>,
@@ -252,20 +254,27 @@ impl<R: RowSource> TableSearch<'_, R> {
         });
         let scans_records = record_cost < preferred_cost;
         let scan_rows = || self.scan_rows(cells, class, scans_records);
-        let Some((collector, plan)) = from_graph.zip(plan) else {
+        let answer_from_scan = |graph_cost: usize| {
             self.count_search(false);
+            scan_rows().map(|(neighbors, cost)| Answer::from_scan(neighbors, graph_cost + cost))
+        };
+        let Some((collector, plan)) = from_graph.zip(plan) else {
             if let Some(plan) = plan {
                 table.audit.record_abandoned_search(plan);
             }
-            return scan_rows()
-                .map(|(neighbors, cost)| Answer::from_scan(neighbors, graph_cost + cost));
+            return answer_from_scan(graph_cost);
         };
-        self.count_search(plan.is_trusted);
         let CellResults {
             neighbors: found,
             cost,
         } = self.supplement_graph(cells, &collector)?;
         let graph_cost = graph_cost + model.convert_cell_cost(cost);
+        // Such a result is either right or entirely wrong, so no audit could verify a class of them.
+        let (metric, selection) = (context.config.metric, self.request.count.selection);
+        if (found.first()).is_some_and(|hit| !selection.admits_hit(metric, hit)) {
+            return answer_from_scan(graph_cost);
+        }
+        self.count_search(plan.is_trusted);
         let [search_time, scan_time] =
             [graph_cost, record_cost.min(cell_cost)].map(|cost| model.convert_to_duration(cost));
         let is_slow = scan_time >= context.long_scan_time;
@@ -335,9 +344,12 @@ impl<R: RowSource> TableSearch<'_, R> {
 
     /// `found` are the results of the graph search of `plan`, and `expected` those of a scan.
     fn record_audit(&self, plan: SearchPlan, found: &[Neighbor], expected: &[Neighbor]) {
-        let promised = &expected[..expected.len().min(self.request.count.effective_k)];
-        let miss_share = compute_miss_share(self.table.context.config.metric, found, promised);
-        self.table.audit.record_audit(plan, miss_share);
+        let (table, count) = (self.table, self.request.count);
+        let miss_share = compute_miss_share(table.context.config.metric, count, found, expected);
+        let max_row_weight = count.selection.get_max_row_weight();
+        if table.audit.record_audit(plan, miss_share, max_row_weight) {
+            (table.context.link_count).fetch_add(OUTDATED_VERDICT_LINK_COUNT, Ordering::Relaxed);
+        }
     }
 
     /// Returns the results and their cost, which it records for `class`.

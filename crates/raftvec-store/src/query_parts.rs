@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use raftvec_api::formula_variable::Kind as VariableKind;
 use raftvec_api::{
-    Candidates, Filter, Formula, Hit, Item, ItemId, Metric, OmittedData, PayloadPath, Projection,
-    Query, QueryResult, Result, extract_formula_value,
+    Candidates, Filter, Formula, Hit, HitSelection, Item, ItemId, Metric, OmittedData, PayloadPath,
+    Projection, Query, QueryResult, Result, extract_formula_value,
 };
 use raftvec_resources::Deadline;
 
@@ -32,6 +32,7 @@ fn extract_search(part: &Query, path: &[&Query]) -> Query {
         has_idf_weights: part.has_idf_weights,
         k: part.k,
         effective_k: part.effective_k,
+        selection: Some(combine_selections(part, path)),
         exact: path.iter().any(|part| part.exact),
         filter: match filters[..] {
             [] => None,
@@ -39,6 +40,34 @@ fn extract_search(part: &Query, path: &[&Query]) -> Query {
             _ => Some(Filter::and(filters.iter().copied().cloned())),
         },
         ..Query::default()
+    }
+}
+
+/// Returns which hits of `part` can reach the result of the first part of `path`.
+fn combine_selections(part: &Query, path: &[&Query]) -> HitSelection {
+    let mut combined = part.selection.unwrap_or_default();
+    let mut min_kept_count = u32::MAX;
+    for &step in path {
+        let selection = step.selection.unwrap_or_default();
+        let threshold = step.score_threshold.or(selection.score_threshold);
+        let has_same_scores = step.vector == part.vector;
+        if has_same_scores {
+            combined.score_threshold = threshold.or(combined.score_threshold);
+        }
+        let kept_count = match selection {
+            // A threshold on other scores may leave any single hit.
+            _ if threshold.is_some() && !has_same_scores => 1,
+            HitSelection {
+                min_kept_count: count @ 1..,
+                ..
+            } => count,
+            HitSelection { merged_k, .. } => merged_k.max(step.k),
+        };
+        min_kept_count = min_kept_count.min(kept_count);
+    }
+    HitSelection {
+        min_kept_count,
+        ..combined
     }
 }
 
@@ -233,5 +262,62 @@ impl View {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftvec_api::Vector;
+
+    use super::*;
+
+    #[test]
+    fn search_of_a_prefetch_has_the_limits_and_thresholds_of_the_parts_above_it() {
+        let create_part = |value: f32, k, score_threshold| Query {
+            vector: Some(Vector {
+                values: value.to_le_bytes().to_vec().into(),
+                ..Vector::default()
+            }),
+            k,
+            score_threshold,
+            ..Query::default()
+        };
+        let shard_part = Query {
+            selection: Some(HitSelection {
+                shard_count: 16,
+                merged_k: 100,
+                ..HitSelection::default()
+            }),
+            ..create_part(1.0, 16, None)
+        };
+        for (root, part, expected) in [
+            (
+                create_part(1.0, 5, None),
+                create_part(1.0, 100, None),
+                (5, None),
+            ),
+            (
+                create_part(2.0, 5, None),
+                create_part(1.0, 100, Some(0.5)),
+                (5, Some(0.5)),
+            ),
+            (
+                create_part(1.0, 5, Some(0.5)),
+                create_part(1.0, 100, None),
+                (5, Some(0.5)),
+            ),
+            (
+                create_part(2.0, 5, Some(0.5)),
+                create_part(1.0, 100, None),
+                (1, None),
+            ),
+            (create_part(1.0, 50, None), shard_part, (50, None)),
+        ] {
+            let selection = extract_search(&part, &[&root, &part]).selection.unwrap();
+            assert_eq!(
+                (selection.min_kept_count, selection.score_threshold),
+                expected
+            );
+        }
     }
 }

@@ -9,7 +9,9 @@ use raftvec_api::{
     Error, Filter, Hit, Item, ItemId, ItemPage, Projection, Query, QueryResult, Result, Scroll,
     Vector, check_complete, require_field,
 };
-use raftvec_index::{Neighbor, ResultCount, RowSource, SearchError, VectorReadError};
+use raftvec_index::{
+    Neighbor, ResultCount, ResultSelection, RowSource, SearchError, VectorReadError,
+};
 use raftvec_resources::{Deadline, Reservation, get_memory_budget};
 
 use crate::comparison::ExampleScorer;
@@ -308,8 +310,7 @@ impl View {
                 self, tenant, generation, predicate, deadline,
             ));
         }
-        let search_index = |k, effective_k| {
-            let count = ResultCount { k, effective_k };
+        let search_index = |count: ResultCount| {
             let filter = filter.as_ref().map(|filter| filter as _);
             (generation
                 .index
@@ -317,13 +318,26 @@ impl View {
             .map_err(convert_search_error)
         };
         let k = query.k as usize;
+        let selection = query.selection.unwrap_or_default();
+        let score_threshold = query.score_threshold.or(selection.score_threshold);
         if query.search_after.is_none() {
-            return search_index(k, query.effective_k.map_or(k, |count| count as usize));
+            return search_index(ResultCount {
+                k,
+                effective_k: query.effective_k.map_or(k, |count| count as usize),
+                selection: ResultSelection {
+                    shard_count: selection.shard_count as usize,
+                    merged_k: selection.merged_k as usize,
+                    min_kept_count: selection.min_kept_count as usize,
+                    score_threshold,
+                },
+            });
         }
         // The candidates must include the earlier pages, and all rows that tie with the last hit.
         let mut candidate_count = 2 * k;
         while candidate_count <= MAX_K {
-            let candidates = search_index(candidate_count, candidate_count)?;
+            let mut count = ResultCount::from(candidate_count);
+            count.selection.score_threshold = score_threshold;
+            let candidates = search_index(count)?;
             let mut ranking = self.create_ranking(generation, query)?;
             for &neighbor in &candidates {
                 ranking.offer_row(neighbor, || self.find_row_id(generation, neighbor.row));

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, ensure};
 use ndarray::{Array1, Array2, ArrayView1, Axis};
 use raftvec_index::{
-    Metric, Neighbor, ResultCount, RowFilter, RowSource, SearchFilter, search_exact,
+    Metric, Neighbor, ResultCount, ResultSelection, RowFilter, RowSource, SearchFilter,
+    search_exact,
 };
 use raftvec_priority::get_thread_cpu_time;
 use rayon::ThreadPool;
@@ -114,7 +115,17 @@ impl Measurement {
         expected: &[Vec<Neighbor>],
     ) -> Result<Self> {
         let (k, effective_k) = request.get_shard_counts();
-        let (count, weights) = (ResultCount { k, effective_k }, request.list_rank_weights());
+        let selection = ResultSelection {
+            shard_count: request.shard_count,
+            merged_k: request.k,
+            ..ResultSelection::default()
+        };
+        let count = ResultCount {
+            k,
+            effective_k,
+            selection,
+        };
+        let weights = request.list_rank_weights();
         let index = &replica.indexes[&index_kind];
         let run_query = |(query_index, (query, expected)): (usize, (&Vector, &Vec<Neighbor>))| {
             let row_filter = (request.selection != Selection::All).then_some(filter as RowFilter);

@@ -1,14 +1,22 @@
-//! Limits the CPU time of audits.
+//! Selects the searches to audit, within a share of the CPU time.
+//!
+//! The selection is random, with a probability that falls with the debt of a token bucket. The debt changes
+//! little within a burst of queries, so the sample does not depend on their order or timing (journal 3604).
 
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rand::prelude::*;
 
 /// By [`Urgency`], the share of one core that audits get, or of the graph searches' time if that is more.
 const TIME_SHARES: [f32; 2] = [1.0 / 16.0, 1.0 / 3.0];
-/// The unused time that is kept for each urgency. It bounds how long a burst of audits delays other queries.
+/// The unused time that is kept for each urgency. A pause before a search earns no more than this, or than its scan.
 const MAX_BALANCE_SECONDS: f32 = 0.01;
+/// Each debt of this much divides the probability of an audit by e.
+const DEBT_SCALE_SECONDS: f32 = 0.05;
+/// The probability stays above 1 in 20,000, also after an audit that took seconds.
+const MIN_BALANCE_SECONDS: f32 = -10.0 * DEBT_SCALE_SECONDS;
 /// With a longer mean interval between graph searches, the budget covers nearly all of them, and a scan delays few others.
 const MAX_BUSY_INTERVAL_SECONDS: f32 = 0.05;
 /// That mean follows about this many searches.
@@ -60,8 +68,9 @@ impl Drop for AuditCharge<'_> {
 }
 
 struct Balances {
-    /// By `Urgency`. An audit may start while its balance is not negative.
+    /// By `Urgency`. Every search is audited while its balance is not negative.
     seconds: [f32; 2],
+    rng: SmallRng,
     mean_interval_seconds: f32,
     /// Returns the time since its last call.
     measure_interval: Box<dyn FnMut() -> Duration + Send>,
@@ -74,6 +83,7 @@ impl AuditBudget {
     ) -> Arc<Self> {
         let balances = Mutex::new(Balances {
             seconds: [MAX_BALANCE_SECONDS; 2],
+            rng: SmallRng::seed_from_u64(0),
             mean_interval_seconds: 0.0,
             measure_interval: Box::new(measure_interval),
         });
@@ -115,27 +125,46 @@ impl AuditBudget {
             true => Urgency::Routine,
             false => Urgency::Urgent,
         };
-        (self.try_charge_audit(urgency, Duration::ZERO, scan_time)).is_some()
+        let get_probability = |balance: f32| f32::from(balance >= 0.0);
+        (self.try_charge(urgency, Duration::ZERO, scan_time, get_probability)).is_some()
     }
 
-    /// Refills the buckets for a graph search of `search_time`. Returns a charge if it may be audited by a
-    /// scan of about `scan_time`.
+    /// Refills the buckets for a graph search of `search_time`. Returns a charge if it is selected for an audit
+    /// by a scan of about `scan_time`, which happens with at most `max_probability`.
     pub(super) fn try_charge_audit(
+        &self,
+        urgency: Urgency,
+        max_probability: f32,
+        search_time: Duration,
+        scan_time: Duration,
+    ) -> Option<AuditCharge<'_>> {
+        let get_probability =
+            |balance: f32| max_probability.min((balance / DEBT_SCALE_SECONDS).exp());
+        self.try_charge(urgency, search_time, scan_time, get_probability)
+    }
+
+    /// `get_probability` takes the balance of a bucket.
+    fn try_charge(
         &self,
         urgency: Urgency,
         search_time: Duration,
         scan_time: Duration,
+        get_probability: impl Fn(f32) -> f32,
     ) -> Option<AuditCharge<'_>> {
         let mut balances = self.balances.try_lock()?;
         let income = (balances.measure_interval)().max(search_time).as_secs_f32();
         let interval = income.min(2.0 * MAX_BUSY_INTERVAL_SECONDS);
         balances.mean_interval_seconds +=
             (interval - balances.mean_interval_seconds) / INTERVAL_SAMPLE_COUNT;
-        for (balance, share) in balances.seconds.iter_mut().zip(TIME_SHARES) {
-            *balance = MAX_BALANCE_SECONDS.min(*balance + share * income);
+        let Balances { seconds, rng, .. } = &mut *balances;
+        let max_refill = MAX_BALANCE_SECONDS.max(scan_time.as_secs_f32());
+        for (balance, share) in seconds.iter_mut().zip(TIME_SHARES) {
+            *balance = (*balance + max_refill.min(share * income))
+                .clamp(MIN_BALANCE_SECONDS, MAX_BALANCE_SECONDS);
         }
-        let usable = &mut balances.seconds[..=urgency as usize];
-        let bucket_index = usable.iter().rposition(|&balance| balance >= 0.0)?;
+        let usable = &mut seconds[..=urgency as usize];
+        let bucket_index =
+            (usable.iter()).rposition(|&balance| rng.random::<f32>() < get_probability(balance))?;
         usable[bucket_index] -= scan_time.as_secs_f32();
         Some(self.resume_audit(&PrepaidAudit {
             bucket_index,

@@ -6,6 +6,11 @@ use super::*;
 const SEARCH_TIME: Duration = Duration::from_micros(200);
 const SCAN_TIME: Duration = Duration::from_millis(6);
 
+fn create_class(is_truncated: bool) -> AuditClass {
+    let count = ResultCount::from(1).resolve_defaults();
+    AuditClass::new(count, false, is_truncated, 1.0)
+}
+
 /// One class of queries in a process without idle time.
 struct Simulation {
     audit: Audit,
@@ -26,17 +31,14 @@ impl Simulation {
     fn run_queries(&mut self, count: usize, get_miss_probability: impl Fn(f32) -> f64) -> [f64; 2] {
         let (mut miss_count, mut scan_count) = (0, 0);
         for _ in 0..count {
-            let Some(plan) = self
-                .audit
-                .plan_search(AuditClass::new(1, false, false, 1.0))
-            else {
+            let Some(plan) = self.audit.plan_search(create_class(false), false) else {
                 scan_count += 1;
                 continue;
             };
             let is_missed = (self.rng).random_bool(get_miss_probability(plan.margin_factor));
             let charge = plan.try_start_audit(&self.budget, false, SEARCH_TIME, SCAN_TIME);
             if charge.is_some() || !plan.is_trusted {
-                self.audit.record_audit(plan, is_missed.into());
+                self.audit.record_audit(plan, is_missed.into(), 1.0);
                 scan_count += 1;
             } else {
                 miss_count += usize::from(is_missed);
@@ -93,10 +95,10 @@ fn class_scans_within_a_second_of_a_shift_and_returns_to_the_graph_after_it() {
 
 #[test]
 fn abandoned_searches_lower_a_raised_margin_and_verify_nothing() {
-    let (audit, class) = (Audit::default(), AuditClass::new(1, false, true, 1.0));
-    let plan_search = || audit.plan_search(class).unwrap();
+    let (audit, class) = (Audit::default(), create_class(true));
+    let plan_search = || audit.plan_search(class, false).unwrap();
     for _ in 0..2 {
-        audit.record_audit(plan_search(), 1.0);
+        audit.record_audit(plan_search(), 1.0, 1.0);
     }
     let old_plan = plan_search();
     assert!(old_plan.margin_factor > 1.7);
@@ -108,27 +110,66 @@ fn abandoned_searches_lower_a_raised_margin_and_verify_nothing() {
 }
 
 #[test]
-fn miss_share_treats_equal_scores_as_interchangeable() {
-    let create_neighbors = |first_row, scores: [f32; 4]| {
-        Vec::from_iter(
-            (first_row..)
-                .zip(scores)
-                .map(|(row, score)| Neighbor { row, score }),
-        )
-    };
-    let actual = create_neighbors(0, [1.0, 3.0, 3.0, 4.0]);
-    let expected = create_neighbors(10, [1.0, 2.0, 3.0, 3.0]);
-    assert_eq!(
-        compute_miss_share(Metric::Euclidean, &actual, &expected),
-        0.25
-    );
+fn new_class_answers_only_after_audits_have_verified_it() {
+    for (is_truncated, max_row_weight, expected_count) in
+        [(false, 1.0, 13), (true, 0.1, 13), (false, 3.0, 38)]
+    {
+        let (audit, class) = (Audit::default(), create_class(is_truncated));
+        let plans = std::iter::from_fn(|| {
+            audit
+                .plan_search(class, false)
+                .filter(|plan| !plan.is_trusted)
+        });
+        let audits = plans.map(|plan| audit.record_audit(plan, 0.0, max_row_weight));
+        assert_eq!(audits.count(), expected_count);
+        assert!(audit.plan_search(class, false).unwrap().is_trusted);
+    }
 }
 
 #[test]
-fn truncated_beams_answer_only_after_audits_have_verified_them() {
-    let (audit, class) = (Audit::default(), AuditClass::new(1, false, true, 1.0));
-    let plans = std::iter::from_fn(|| audit.plan_search(class).filter(|plan| !plan.is_trusted));
-    let audit_count = plans.map(|plan| audit.record_audit(plan, 0.0)).count();
-    assert_eq!(audit_count, 13);
-    assert!(audit.plan_search(class).unwrap().is_trusted);
+fn failure_of_a_class_that_was_saved_as_trusted_is_reported_once() {
+    let count_reports = |audit: &Audit, miss_share| {
+        let plans = (0..1000).filter_map(|_| audit.plan_search(create_class(false), false));
+        (plans.filter(|&plan| audit.record_audit(plan, miss_share, 1.0))).count()
+    };
+    let (audit, loaded) = (Audit::default(), Audit::default());
+    for miss_share in [0.0, 1.0, 0.0] {
+        assert_eq!(count_reports(&audit, miss_share), 0);
+    }
+    loaded.restore_classes(audit.capture_classes());
+    for audit in [&audit, &loaded] {
+        let counts = [0.0, 1.0, 0.0, 1.0].map(|miss_share| count_reports(audit, miss_share));
+        assert_eq!(counts, [0, 1, 0, 0]);
+    }
+}
+
+#[test]
+fn both_halves_of_periodic_bursts_are_audited_equally_and_within_the_budget() {
+    for (burst_length, pause_ms, scan_ms) in [
+        (40, 300, 2),
+        (40, 60_000, 2),
+        (1000, 5000, 6),
+        (16, 100, 16),
+    ] {
+        let (pause, scan_time) = (
+            Duration::from_millis(pause_ms),
+            Duration::from_millis(scan_ms),
+        );
+        let mut intervals = (0..burst_length)
+            .map(move |index| pause * u32::from(index == 0))
+            .cycle();
+        let budget = AuditBudget::new(move || intervals.next().unwrap(), Duration::default);
+        let (burst_count, mut audit_counts) = (5000, [0; 2]);
+        for index in (0..burst_count).flat_map(|_| 0..burst_length) {
+            let charge = budget.try_charge_audit(Urgency::Routine, 1.0, SEARCH_TIME, scan_time);
+            audit_counts[usize::from(index >= burst_length / 2)] += u32::from(charge.is_some());
+        }
+        let [early_count, late_count] = audit_counts;
+        assert!(
+            late_count > early_count * 4 / 5
+                && scan_time * (early_count + late_count)
+                    < (pause + SEARCH_TIME * burst_length) * burst_count / 15,
+            "burst_length={burst_length}, pause_ms={pause_ms}: {audit_counts:?}"
+        );
+    }
 }

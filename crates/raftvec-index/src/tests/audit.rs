@@ -9,7 +9,7 @@ use super::fixture::*;
 use super::indexed_filters::IndexedFilter;
 use crate::maintenance::link_batch;
 use crate::table_filter::TableFilter;
-use crate::{Metric, RowFilter, SlotFilter, normalize_vector};
+use crate::{Metric, ResultCount, ResultSelection, RowFilter, SlotFilter, normalize_vector};
 
 const DIMENSION: usize = 128;
 const LANGUAGE_COUNT: usize = 4;
@@ -289,4 +289,88 @@ fn repeated_search_returns_the_same_rows_without_a_scan_and_obeys_its_own_filter
     fixture.remove_rows(removed.iter().copied());
     let results = search_all(&fixture, queries, None);
     assert!(results.concat().iter().all(|row| !removed.contains(row)));
+}
+
+/// Returns the share of the `kept_count` nearest rows that pass the threshold of `count` and that a search finds.
+fn measure_kept_recall(
+    fixture: &Fixture,
+    queries: &[Vec<f32>],
+    count: ResultCount,
+    kept_count: usize,
+) -> f64 {
+    let (mut found_count, mut expected_count) = (0, 0);
+    for query in queries {
+        let mut query = query.clone();
+        normalize_vector(&mut query);
+        let found = fixture
+            .index
+            .search(TENANT, &query, count, &fixture.rows, None)
+            .unwrap();
+        let mut expected = fixture.search_exact(&query, kept_count, None);
+        expected.retain(|hit| count.selection.admits_hit(Metric::Cosine, hit));
+        found_count += expected.iter().filter(|hit| found.contains(hit)).count();
+        expected_count += expected.len();
+    }
+    assert!(expected_count > 0);
+    found_count as f64 / expected_count as f64
+}
+
+#[test]
+fn recall_holds_for_the_rows_that_a_threshold_or_a_reranking_keeps() {
+    QUERY_INTERVAL.set(Duration::from_secs(1) / 2500);
+    let (mut passages, fixture) = Passages::build_with_graph(list_seeds(10)[0]);
+    let with_threshold = ResultSelection {
+        score_threshold: Some(0.62),
+        ..ResultSelection::default()
+    };
+    let with_reranking = ResultSelection {
+        min_kept_count: 1,
+        ..ResultSelection::default()
+    };
+    for (selection, kept_count) in [(with_threshold, 50), (with_reranking, 1)] {
+        let count = ResultCount {
+            selection,
+            ..50.into()
+        };
+        let queries = passages.sample_queries(300, 1);
+        // The same searches verify the graph for a caller that keeps all rows.
+        for query in &queries {
+            fixture.search(query, 50, None);
+        }
+        let recall = measure_kept_recall(&fixture, &queries, count, kept_count);
+        assert!(recall >= MIN_RECALL, "{selection:?}: recall={recall}");
+    }
+}
+
+#[test]
+fn class_that_fails_after_its_save_is_unsaved_work() {
+    QUERY_INTERVAL.set(Duration::from_secs(1));
+    let (mut passages, fixture) = Passages::build_with_graph(11);
+    let unrelated = sample_directions(&mut passages.generator, 600, 0.6);
+    let contents = std::mem::replace(&mut passages.contents, unrelated);
+    for index in 0..600 {
+        fixture.search(&passages.paraphrase_passage(index, 0), 1, None);
+    }
+    passages.contents = contents;
+    fixture.save();
+    assert_eq!(fixture.index.get_unsaved_link_count(), 0);
+    fixture.assert_recall(&passages.sample_queries(200, 1), 1, None);
+    assert!(fixture.index.get_unsaved_link_count() > 0);
+}
+
+#[test]
+fn graph_answers_no_query_before_its_class_is_verified_also_after_a_restart_from_an_earlier_save() {
+    TRUSTS_CALIBRATION.set(false);
+    let (mut passages, fixture) = Passages::build_with_graph(list_seeds(12)[0]);
+    for fixture in [&fixture.reload(), &fixture] {
+        fixture.index.set_graph_threshold(PASSAGE_COUNT / 4);
+        fixture.finish_maintenance();
+        fixture.get_current_table().disable_regions();
+        let count_graph_searches = || fixture.index.get_statistics().graph_search_count;
+        fixture.assert_recall(&passages.sample_queries(13, 0), 1, None);
+        assert_eq!(count_graph_searches(), 0);
+        fixture.assert_recall(&passages.sample_queries(100, 1), 1, None);
+        fixture.assert_recall(&passages.sample_queries(500, 0), 1, None);
+        assert!(count_graph_searches() > 250);
+    }
 }

@@ -32,6 +32,8 @@ thread_local! {
     pub static QUERY_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// Likewise. By default, no audit is deferred.
     pub static LONG_SCAN_TIME: Cell<Duration> = const { Cell::new(Duration::MAX) };
+    /// Likewise. By default, the graph answers from the first query, which is the worst case for the recall.
+    pub static TRUSTS_CALIBRATION: Cell<bool> = const { Cell::new(true) };
     /// For the maintenance that this thread runs.
     pub static ARE_QUERIES_LATE: Cell<bool> = const { Cell::new(false) };
 }
@@ -112,6 +114,7 @@ pub fn create_context(config: IndexConfig) -> Context {
         cost_model,
         file_sizes,
         audit_budget: AuditBudget::new(move || query_interval, Duration::default),
+        trusts_calibration: TRUSTS_CALIBRATION.get(),
         long_scan_time: LONG_SCAN_TIME.get(),
         bulk_idle_timeout: Duration::MAX,
         max_region_age: Duration::MAX,

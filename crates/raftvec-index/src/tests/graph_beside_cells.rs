@@ -195,9 +195,8 @@ fn rare_subjects_that_a_beam_does_not_enter_are_found_while_other_queries_keep_t
     assert_graph_recall(&fixture, &generator.sample_clustered(60), 5);
 }
 
-/// A known issue: the recall is 0.944. See journal/2340-review-of-changed-tests.md.
+/// Audits cover such a minority only in the mean of its class, so other samples have as little as 0.948 (journal 3604).
 #[test]
-#[should_panic(expected = "the subjects have recall=")]
 fn rare_subjects_are_found_as_5_percent_of_the_queries() {
     let (fixture, mut generator, subjects) = build_rare_subjects();
     // Skips the queries of the test above.

@@ -4,7 +4,7 @@ use super::data::Generator;
 use super::fixture::{Fixture, MIN_RECALL, TENANT};
 use super::recall::sample_means;
 use crate::calibration::QueryFeatures;
-use crate::{Metric, Neighbor, ResultCount, RowFilter};
+use crate::{Metric, Neighbor, ResultCount, ResultSelection, RowFilter};
 
 const SHARD_COUNT: usize = 9;
 
@@ -44,7 +44,15 @@ fn merged_recall_holds_with_the_effort_for_a_share_of_the_results() {
                     let search_exact = |shard: &Fixture| shard.search_exact(query, k, filter);
                     let expected = merge_results(&shards, merged_k, search_exact);
                     let actual = merge_results(&shards, merged_k, |shard| {
-                        let count = ResultCount { k, effective_k };
+                        let count = ResultCount {
+                            effective_k,
+                            k,
+                            selection: ResultSelection {
+                                shard_count: SHARD_COUNT,
+                                merged_k,
+                                ..ResultSelection::default()
+                            },
+                        };
                         let found = shard
                             .index
                             .search(TENANT, query, count, &shard.rows, filter)
