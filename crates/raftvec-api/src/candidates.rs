@@ -60,6 +60,13 @@ impl Candidates {
         Ok(())
     }
 
+    /// Returns about the memory of the hits of all parts.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let hits = self.hits.iter().map(|(_, hit)| hit.estimate_memory_bytes());
+        let parts = self.prefetch.iter().map(Self::estimate_memory_bytes);
+        hits.chain(parts).sum()
+    }
+
     /// Returns the merged result without ranking it. The sources must be the shards of one tenant.
     pub fn into_deferred_result(self) -> QueryResult {
         let prefetch = self.prefetch.into_iter().map(Self::into_deferred_result);

@@ -88,17 +88,28 @@ impl ValueCounter {
         self.text_bytes + self.counts.len() * MEMORY_PER_VALUE_BYTES
     }
 
+    /// Returns about the memory of the table after `added_count` further values, without their texts.
+    pub fn estimate_table_bytes(&self, added_count: usize) -> usize {
+        // The standard table has a control byte for each bucket, and doubles when 7/8 are used.
+        let bucket_count = ((self.counts.len() + added_count) * 8 / 7 + 1).next_power_of_two();
+        bucket_count * (size_of::<(FacetValue, u64)>() + 1)
+    }
+
     /// Returns the `limit` most frequent values.
     pub fn into_counts(self, limit: u32) -> ValueCounts {
-        let mut entries = Vec::from_iter(
-            self.counts
-                .into_iter()
-                .map(|(value, count)| (Reverse(count), value)),
-        );
+        let limit = limit as usize;
+        let mut entries = Vec::with_capacity(self.counts.len().min(2 * limit + 1));
+        for (value, count) in self.counts {
+            entries.push((Reverse(count), value));
+            if entries.len() > 2 * limit {
+                entries.select_nth_unstable(limit);
+                entries.truncate(limit);
+            }
+        }
         entries.sort_unstable();
         let counts = entries
             .into_iter()
-            .take(limit as usize)
+            .take(limit)
             .map(|(Reverse(count), value)| {
                 let kind = Some(match value {
                     FacetValue::Text(text) => Kind::Text(text),

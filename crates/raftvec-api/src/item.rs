@@ -1,5 +1,7 @@
 //! Conversions for ids, vectors and metrics.
 
+mod memory;
+
 use std::cmp::Ordering;
 use std::fmt;
 

@@ -17,6 +17,7 @@
 //! ```
 
 // Each module depends only on those of earlier lines:
+// - retained_memory: the reservation of what a read keeps between its steps.
 // - offload: long computations on other threads.
 // - documents: the BM25 vectors of a request's texts.
 // - transport: one call to one node.
@@ -36,6 +37,7 @@ mod offload;
 mod read;
 mod replicas;
 mod request_scope;
+mod retained_memory;
 mod routing;
 mod session;
 mod session_tokens;
@@ -45,10 +47,11 @@ mod write;
 
 pub use admin::REQUEST_ID_METADATA_KEY;
 pub use client::{Client, RequestOptions};
-pub use offload::run_by_size;
+pub use offload::{format_by_size, run_by_size};
 pub use read::fan_out_memory::{reserve_query_copies, reserve_read_copies};
 pub use read::pinned_views::{PinnedViews, ViewScope};
 pub use request_scope::RequestScope;
+pub use retained_memory::RetainedMemory;
 pub use session::Session;
 pub use shard_caller::ShardCaller;
 pub use transport::connector::NodeConnector;

@@ -14,7 +14,7 @@ use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{Error, Result, Target, WriteRequest, WriteResponse};
 use raftvec_auth::{Action, Caller};
-use raftvec_client::{Client, Session, run_by_size};
+use raftvec_client::{Client, Session, format_by_size, run_by_size};
 use raftvec_mutation::Mutation;
 use raftvec_qdrant::Route;
 use serde::de::IgnoredAny;
@@ -389,7 +389,7 @@ impl Context {
         result: impl PointsResult,
     ) -> HttpResult {
         let format = self.format;
-        let response = run_by_size(byte_count, move || Ok(format.format_points(result)));
+        let response = format_by_size(byte_count, move || Ok(format.format_points(result)));
         Ok(response.await?)
     }
 }

@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use raftvec_api::limits::{MAX_BATCH_ITEM_COUNT, MAX_MESSAGE_BYTES};
+use raftvec_api::limits::MAX_BATCH_ITEM_COUNT;
 use raftvec_api::{Error, ErrorCode, Result};
 use raftvec_resources::{Reservation, get_memory_budget};
 
 use crate::batch_rounds::{BatchJob, run_in_rounds};
+use crate::hit_memory::check_result_size;
 use crate::hit_source::TenantHit;
 use crate::search::{Search, SearchResult};
 
@@ -25,27 +26,18 @@ pub fn check_batch_hit_count(searches: &[Search]) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a response whose hits occupy `byte_count` bytes, if that exceeds the size of a message.
-pub fn check_result_size(byte_count: usize) -> Result<()> {
-    if byte_count <= MAX_MESSAGE_BYTES {
-        return Ok(());
-    }
-    Err(Error::invalid_argument(format!(
-        "the results exceed {MAX_MESSAGE_BYTES} bytes; send fewer searches, lower the limit, or omit payloads or vectors"
-    )))
-}
-
 impl BatchJob for Search {
     /// The result, and a reservation of its size. A full node still admits small reads, so only
     /// these reservations bound the results that batches accumulate.
     type Output = (SearchResult, Reservation<'static>);
 
     async fn run_job(&mut self) -> Result<Self::Output> {
-        let result = self.run_attempt().await?;
+        let mut result = self.run_attempt().await?;
         let byte_count: usize = result.hits.iter().map(TenantHit::measure_bytes).sum();
         let reservation = get_memory_budget()
             .reserve_response(byte_count as u64)
             .map_err(|refusal| Error::overloaded(refusal.to_string()))?;
+        result.hits.iter_mut().for_each(TenantHit::detach_buffers);
         Ok((result, reservation))
     }
 }

@@ -13,6 +13,7 @@ use raftvec_api::{
 };
 use raftvec_auth::Caller;
 
+use crate::hit_memory::HitMemory;
 use crate::hit_source::{HitSource, RankedHits, TenantHit};
 
 const DEFAULT_GROUP_SIZE: u32 = 3;
@@ -22,6 +23,8 @@ const OVERSAMPLING_FACTOR: u32 = 2;
 const PREFETCH_GROWTH_FACTOR: usize = 4;
 /// Each later round lists the ids of these hits in its filter.
 const MAX_SKIPPED_HIT_COUNT: usize = 5_000;
+/// A group's id is in the group, in the index of groups, in the next condition and in its encoding.
+const COPIES_PER_GROUP_ID: usize = 4;
 
 /// The payload value that the hits of a group share.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -89,13 +92,14 @@ impl Grouping {
         let result_count = (self.group_count * self.group_size) as u32;
         let first_count = (result_count * OVERSAMPLING_FACTOR).min(MAX_K as u32);
         let mut count = first_count;
-        let mut condition = None;
+        let (mut condition, mut memory) = (None, HitMemory::default());
         loop {
             let RankedHits { hits, metric, .. } =
                 source.find_hits(count, condition.as_ref()).await?;
             for hit in &hits {
                 // A condition can match a hit that is in no group, as with another spelling of a UUID.
-                if (self.add_hit(hit)).is_none_or(|is_member| !is_member && condition.is_some()) {
+                let membership = self.add_hit(hit, &mut memory)?;
+                if membership.is_none_or(|is_member| !is_member && condition.is_some()) {
                     let id = hit.get_id().cloned().unwrap_or_default();
                     source.excluded_ids.push((hit.tenant_index, id));
                 }
@@ -104,6 +108,7 @@ impl Grouping {
             if condition.is_none() || hits.len() < count as usize {
                 return Ok(self.into_sorted_groups(metric));
             }
+            drop(hits);
             if source.excluded_ids.len() > MAX_SKIPPED_HIT_COUNT {
                 return Err(Error::invalid_argument(format!(
                     "group_by: more than {MAX_SKIPPED_HIT_COUNT} hits have a value at {:?} that is neither a string nor an integer",
@@ -131,10 +136,11 @@ impl Grouping {
         deadline: Instant,
     ) -> Result<Vec<Group>> {
         source.raise_prefetch_limits(self.group_size);
+        let mut memory = HitMemory::default();
         loop {
             let RankedHits { hits, metric, .. } = source.find_hits(MAX_K as u32, None).await?;
             for hit in &hits {
-                self.add_hit(hit);
+                self.add_hit(hit, &mut memory)?;
             }
             if self.build_next_condition().is_none()
                 || hits.len() == MAX_K
@@ -142,20 +148,28 @@ impl Grouping {
             {
                 return Ok(self.into_sorted_groups(metric));
             }
+            drop(hits);
             wait_for_queries(caller, source.tenants.len(), deadline).await?;
         }
     }
 
     /// Returns whether the hit has the id of a listed group, or `None` if it has a value that cannot
     /// be an id. As in Qdrant, it then joins no group.
-    fn add_hit(&mut self, hit: &TenantHit) -> Option<bool> {
+    fn add_hit(&mut self, hit: &TenantHit, memory: &mut HitMemory) -> Result<Option<bool>> {
         let payload = hit.hit.item.as_ref().map_or(&[][..], |item| &item.payload);
         let mut ids = Vec::new();
         self.path
             .visit_values(payload, |value| ids.push(convert_value(value)));
-        let mut is_member = false;
-        for id in ids.into_iter().collect::<Option<Vec<_>>>()? {
+        let Some(ids) = ids.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        // The hit's groups share the payload and the dense values of `detached_hit`.
+        let (mut is_member, mut detached_hit) = (false, None);
+        for id in ids {
             if self.groups.len() < self.group_count && !self.indexes_by_id.contains_key(&id) {
+                if let GroupId::Text(text) = &id {
+                    memory.add_bytes(COPIES_PER_GROUP_ID * text.len())?;
+                }
                 self.indexes_by_id.insert(id.clone(), self.groups.len());
                 self.groups.push(Group {
                     id: id.clone(),
@@ -171,10 +185,15 @@ impl Grouping {
                 other.tenant_index == hit.tenant_index && other.get_id() == hit.get_id()
             };
             if hits.len() < self.group_size && !hits.iter().any(is_same) {
-                hits.push(hit.clone());
+                if detached_hit.is_none() {
+                    memory.add_bytes(hit.hit.estimate_memory_bytes())?;
+                    detached_hit.insert(hit.clone()).detach_buffers();
+                }
+                memory.add_clone(hit.hit.item.as_ref())?;
+                hits.extend(detached_hit.clone());
             }
         }
-        Some(is_member)
+        Ok(Some(is_member))
     }
 
     /// Returns the condition on the hits that can still change the result, unless it is complete.

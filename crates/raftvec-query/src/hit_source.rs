@@ -8,12 +8,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use raftvec_api::limits::{MAX_K, MAX_PREFETCHED_HIT_COUNT};
 use raftvec_api::{
-    Candidates, Error, Filter, Hit, ItemId, Metric, Number, Order, OrderedScroll, Projection,
+    Candidates, Error, Filter, Hit, Item, ItemId, Metric, Number, Order, OrderedScroll, Projection,
     Query, QueryCursor, Result, Scroll, TermStatistics, Vector,
 };
-use raftvec_client::{Session, reserve_query_copies};
+use raftvec_client::{RetainedMemory, Session, reserve_query_copies};
 
 use crate::full_page::read_full_page;
+use crate::hit_memory::HitMemory;
 use crate::read_context::ReadContext;
 
 const SCORE_WITHOUT_QUERY: f32 = 1.0;
@@ -37,6 +38,11 @@ impl TenantHit {
         size_of::<Self>() + self.hit.encoded_len()
     }
 
+    /// See [`Item::detach_buffers`].
+    pub(crate) fn detach_buffers(&mut self) {
+        self.hit.item.iter_mut().for_each(Item::detach_buffers);
+    }
+
     pub(crate) fn get_id(&self) -> Option<&ItemId> {
         self.hit.item.as_ref()?.id.as_ref()
     }
@@ -58,6 +64,13 @@ pub struct RankedHits {
     pub metric: Option<Metric>,
     /// With a cursor on a sparse field with IDF: those of each tenant, which gave the scores.
     pub statistics: Vec<TermStatistics>,
+}
+
+impl RankedHits {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let sizes = self.hits.iter().map(|hit| hit.hit.estimate_memory_bytes());
+        sizes.sum()
+    }
 }
 
 /// The last hit of the previous page.
@@ -134,11 +147,16 @@ impl HitSource {
         if self.has_prefetch() {
             return Box::pin(self.rank_across_tenants(&query, condition)).await;
         }
+        let read_tenant = async |tenant_index| {
+            let part = (self.find_tenant_hits(tenant_index, count, condition)).await?;
+            let part_memory = RetainedMemory::reserve_bytes(part.estimate_memory_bytes())?;
+            Ok::<_, Error>((tenant_index, part, part_memory))
+        };
         let mut parts = stream::iter(0..self.tenants.len())
-            .map(|tenant_index| self.find_tenant_hits(tenant_index, count, condition))
+            .map(read_tenant)
             .buffered(CONCURRENT_TENANT_COUNT);
-        let mut merged = RankedHits::default();
-        while let Some(part) = parts.try_next().await? {
+        let (mut merged, mut memory) = (RankedHits::default(), RetainedMemory::default());
+        while let Some((tenant_index, part, part_memory)) = parts.try_next().await? {
             let metric = part.metric;
             merged.metric = metric;
             merged.statistics.extend(part.statistics);
@@ -150,6 +168,10 @@ impl HitSource {
                     .then_with(|| left.compare_rank(right, metric))
             });
             merged.hits.truncate(count as usize);
+            drop(part_memory);
+            memory.grow_to(merged.estimate_memory_bytes())?;
+            let new_hits = (merged.hits.iter_mut()).filter(|hit| hit.tenant_index == tenant_index);
+            new_hits.for_each(TenantHit::detach_buffers);
         }
         Ok(merged)
     }
@@ -165,17 +187,19 @@ impl HitSource {
                 defers_ranking: true,
                 ..self.build_query(tenant_index, query.k, condition)
             };
-            Ok::<_, Error>((
-                tenant_index,
-                self.get_session(tenant_index)?.query(query).await?,
-            ))
+            let result = self.get_session(tenant_index)?.query(query).await?;
+            let part_memory = RetainedMemory::reserve_bytes(result.estimate_memory_bytes())?;
+            Ok::<_, Error>((tenant_index, result, part_memory))
         };
         let mut results = stream::iter(0..self.tenants.len())
             .map(read_tenant)
             .buffered(CONCURRENT_TENANT_COUNT);
-        let mut candidates = Candidates::default();
-        while let Some((tenant_index, result)) = results.try_next().await? {
+        let (mut candidates, mut memory) = (Candidates::default(), RetainedMemory::default());
+        while let Some((tenant_index, mut result, part_memory)) = results.try_next().await? {
+            result.detach_buffers();
             candidates.add_result(query, tenant_index, result)?;
+            drop(part_memory);
+            memory.grow_to(candidates.estimate_memory_bytes())?;
         }
         let (hits, metric) = candidates.rank_hits(query)?;
         let hits = hits.into_iter().map(|(tenant_index, hit)| TenantHit {
@@ -205,9 +229,11 @@ impl HitSource {
                 .or_default()
                 .push(hit);
         }
+        let mut memory = HitMemory::default();
         for (tenant_index, old_hits) in hits_by_tenant {
             let ids = Vec::from_iter(old_hits.iter().filter_map(|hit| hit.get_id().cloned()));
             let new_hits = self.read_hits_by_ids(tenant_index, ids).await?;
+            memory.add_bytes(new_hits.iter().map(Hit::estimate_memory_bytes).sum())?;
             let new_items: HashMap<_, _> = (new_hits.into_iter())
                 .map(|hit| (get_key(&hit), hit.item))
                 .collect();
@@ -215,6 +241,7 @@ impl HitSource {
                 let Some(item) = new_items.get(&get_key(hit)) else {
                     return Ok(false);
                 };
+                memory.add_clone(item.as_ref())?;
                 hit.item.clone_from(item);
             }
         }

@@ -8,6 +8,7 @@ mod batch;
 mod batch_rounds;
 mod full_page;
 mod groups;
+mod hit_memory;
 mod hit_source;
 mod mmr;
 mod paging;
@@ -17,9 +18,10 @@ mod search;
 mod stored_vectors;
 mod vector_names;
 
-pub use batch::{MAX_SEARCH_COUNT, check_batch_hit_count, check_result_size, execute_batch};
+pub use batch::{MAX_SEARCH_COUNT, check_batch_hit_count, execute_batch};
 pub use full_page::read_full_page;
 pub use groups::{Group, GroupId, Grouping};
+pub use hit_memory::check_result_size;
 pub use hit_source::TenantHit;
 pub use plan::{
     DEFAULT_LIMIT, Example, Examples, Lookup, Mmr, Prefetch, QueryPlan, Scoring, SearchAfter,

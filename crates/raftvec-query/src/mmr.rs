@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use raftvec_api::{Error, Metric, Result};
-use raftvec_client::run_by_size;
+use raftvec_client::{RetainedMemory, run_by_size};
 
 use crate::hit_source::TenantHit;
 
@@ -37,6 +37,8 @@ pub async fn select_diverse_hits(
         .map(|vector| vector.values.len())
         .sum::<usize>()
         .max(1);
+    // The hits wait for each step's thread, and the candidates copy their vectors.
+    let _memory = RetainedMemory::reserve_bytes(hits.iter().map(TenantHit::measure_bytes).sum())?;
     let create_selection = move || {
         let create_candidate = |hit| Candidate::new(hit, &generation, metric);
         Ok(Selection {

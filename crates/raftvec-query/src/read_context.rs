@@ -10,6 +10,8 @@ use raftvec_api::{Error, Result};
 use raftvec_client::{PinnedViews, RequestScope, Session, ViewScope};
 use raftvec_mutation::Mutation;
 
+use crate::hit_memory::HitMemory;
+
 /// A failover or a move costs one attempt. More losses mean that the replicas cannot keep the views.
 const MAX_ATTEMPT_COUNT: u32 = 5;
 
@@ -24,6 +26,8 @@ pub struct ReadContext {
     /// Counts the reads without `views`.
     read_count: AtomicU32,
     attempt_count: u32,
+    /// What this attempt has read and keeps until its end.
+    memory: HitMemory,
 }
 
 impl ReadContext {
@@ -37,6 +41,7 @@ impl ReadContext {
             views: None,
             read_count: AtomicU32::new(0),
             attempt_count: 1,
+            memory: HitMemory::default(),
         }
     }
 
@@ -53,8 +58,14 @@ impl ReadContext {
             views: self.views.clone(),
             request_scope: self.request_scope.clone(),
             read_count: AtomicU32::new(0),
+            memory: HitMemory::default(),
             ..*self
         }
+    }
+
+    /// Charges `byte_count` to the memory budget until the attempt ends.
+    pub fn retain_bytes(&mut self, byte_count: usize) -> Result<()> {
+        self.memory.add_bytes(byte_count)
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -104,6 +115,7 @@ impl ReadContext {
             )));
         }
         self.attempt_count += 1;
+        self.memory = HitMemory::default();
         (self.views, self.scope.covers_all_tenants) = (None, true);
         self.pin_views();
         Ok(())

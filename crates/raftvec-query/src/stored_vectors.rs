@@ -5,11 +5,12 @@ use std::num::NonZeroU32;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+use prost::Message;
 use raftvec_api::{
     Comparison, Describe, Error, Filter, GenerationSpec, Item, ItemId, Projection, Query, Result,
     SparseVector, Vector,
 };
-use raftvec_client::{Session, reserve_read_copies};
+use raftvec_client::{RetainedMemory, Session, reserve_read_copies};
 
 use crate::hit_source::{CONCURRENT_TENANT_COUNT, HitSource};
 use crate::plan::{DEFAULT_LIMIT, Example, Examples, Lookup, Prefetch, Scoring};
@@ -143,6 +144,12 @@ impl StoredVector {
                 Some(vector)
             }
         };
+        if self.has_item() {
+            let byte_count = vector.as_ref().map_or(0, Message::encoded_len)
+                + comparison.as_ref().map_or(0, Message::encoded_len)
+                + sparse_vector.as_ref().map_or(0, Message::encoded_len);
+            source.context.retain_bytes(byte_count)?;
+        }
         if let Some(query) = &mut source.query {
             let part = (self.path.iter()).fold(query, |part, &index| &mut part.prefetch[index]);
             (part.vector, part.comparison) = (vector, comparison);
@@ -182,15 +189,17 @@ impl StoredVector {
             reserve_read_copies(Some(&filter), Some(&projection), None, concurrent_count)?;
         let read_tenant = async |tenant_index: usize| {
             let session = source.context.bind_session(&sessions[tenant_index])?;
-            Ok::<_, Error>((
-                tenant_index,
-                session.get(ids.clone(), projection.clone()).await?,
-            ))
+            let page = session.get(ids.clone(), projection.clone()).await?;
+            let page_bytes = page.iter().map(Item::estimate_memory_bytes).sum();
+            let page_memory = RetainedMemory::reserve_bytes(page_bytes)?;
+            Ok::<_, Error>((tenant_index, page, page_memory))
         };
         let mut pages = stream::iter(0..sessions.len())
             .map(read_tenant)
             .buffered(concurrent_count);
-        while let Some((tenant_index, mut page)) = pages.try_next().await? {
+        let mut reservations = Vec::new();
+        while let Some((tenant_index, mut page, page_memory)) = pages.try_next().await? {
+            reservations.push(page_memory);
             page.retain(|item| {
                 item.find_vector(name).is_some() || item.find_sparse_vector(name).is_some()
             });

@@ -4,11 +4,13 @@
 //! dependencies reveal that: one shard's token then has a later position of the other than the other's
 //! own token, or names a shard that was not asked. The request repeats until neither occurs.
 
+use futures::FutureExt;
 use futures::future::join_all;
 use raftvec_api::{ReadRequest, ReadResponse, Result, SessionToken, read_request};
 
 use crate::read::Reader;
 use crate::routing::Route;
+use crate::transport::response_memory::reserve_shard_result;
 
 impl Reader<'_> {
     /// Returns the result of each shard, in order.
@@ -26,9 +28,13 @@ impl Reader<'_> {
                 request,
                 ..*self
             };
-            let reads =
-                (route.shard_indexes.iter()).map(|&index| reader.read_shard(index, operation));
-            let results = join_all(reads).await;
+            let reads = (route.shard_indexes.iter()).map(|&index| {
+                reader
+                    .read_shard(index, operation)
+                    .map(reserve_shard_result)
+            });
+            let (results, _reservations): (Vec<_>, Vec<_>) =
+                join_all(reads).await.into_iter().unzip();
             let tokens = results
                 .iter()
                 .map(|result| result.as_ref().ok().map(|part| &part.token));

@@ -5,7 +5,7 @@ use prost::Message;
 use raftvec_api::limits::MAX_FORMULA_EXPRESSION_COUNT;
 use raftvec_api::payload_edit::{Change, Selection};
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, Filter, PayloadEdit, Projection, Query, Result, Vector};
+use raftvec_api::{Error, Filter, PayloadEdit, Projection, Query, Result, Vector, read_request};
 use raftvec_resources::{Reservation, get_memory_budget};
 
 /// A field is in a destination's operation, in the request of an attempt, and in its encoding.
@@ -36,8 +36,7 @@ pub fn reserve_query_copies(
     destination_count: usize,
 ) -> Result<Reservation<'static>> {
     let estimate_part = |part: &Query| {
-        let ranking_bytes = part.ranking.as_ref().map_or(0, Message::encoded_len)
-            + part.comparison.as_ref().map_or(0, Message::encoded_len);
+        let ranking_bytes = part.ranking.as_ref().map_or(0, Message::encoded_len);
         let sparse_bytes = part.sparse_vector.as_ref().map_or(0, Message::encoded_len);
         (size_of::<Query>() + sparse_bytes) * COPIES_PER_DESTINATION
             + ranking_bytes.min(MAX_FORMULA_EXPRESSION_COUNT) * MEMORY_PER_VALUE_BYTES
@@ -54,6 +53,30 @@ pub fn reserve_query_copies(
             .map_or(0, estimate_projection_copies)
         + query.iter_parts().map(estimate_part).sum::<usize>();
     reserve_bytes(byte_count * destination_count, destination_count)
+}
+
+/// Reserves memory to send the examples of a query's comparisons to `shard_count` shards. They may be
+/// stored vectors, which the reservation of the request does not cover.
+pub(super) fn reserve_example_copies(
+    operation: &read_request::Operation,
+    shard_count: usize,
+) -> Result<Option<Reservation<'static>>> {
+    match operation {
+        read_request::Operation::Query(query)
+            if query.comparison.is_some() || !query.prefetch.is_empty() =>
+        {
+            let comparisons = query.iter_parts().flat_map(|part| &part.comparison);
+            let examples =
+                comparisons.flat_map(|lists| lists.positive.iter().chain(&lists.negative));
+            // The copies of a vector share its values, so those count only for the encoding.
+            let estimate_example = |vector: &Vector| {
+                size_of::<Vector>() * COPIES_PER_DESTINATION + vector.encoded_len()
+            };
+            let byte_count: usize = examples.map(estimate_example).sum();
+            reserve_bytes(byte_count * shard_count, shard_count).map(Some)
+        }
+        _ => Ok(None),
+    }
 }
 
 /// Reserves memory to send `operation` to the shards that it affects, among `shard_count`.

@@ -14,7 +14,6 @@ use raftvec_api::{
     Candidates, Get, Hit, Item, OmittedData, Query, QueryResult, ReadResponse, Result,
     SessionToken, SparseVector, ViewRequest,
 };
-use raftvec_resources::Reservation;
 use raftvec_sparse::TermStatistics;
 use tokio::time::{Instant, timeout};
 
@@ -26,6 +25,7 @@ use crate::read::term_weights::{
     apply_statistics, list_statistics, needs_statistics, select_prefetch, select_terms,
     sum_statistics,
 };
+use crate::retained_memory::RetainedMemory;
 use crate::transport::response_memory::reserve_shard_result;
 
 /// A view must outlast the slowest shard of its round, which may be slower than the previous round.
@@ -40,7 +40,7 @@ struct ShardAnswer {
     result: QueryResult,
     token: SessionToken,
     source: AnswerSource,
-    _reservation: Option<Reservation<'static>>,
+    _reservation: RetainedMemory,
 }
 
 /// Where the view of an answer is.
@@ -147,7 +147,7 @@ impl Reader<'_> {
         source: AnswerSource,
         data: OmittedData,
         items: Vec<&mut Item>,
-    ) -> Result<(bool, Option<Reservation<'static>>)> {
+    ) -> Result<(bool, RetainedMemory)> {
         let operation = Operation::Get(Get {
             ids: items.iter().filter_map(|item| item.id.clone()).collect(),
             projection: data.projection,

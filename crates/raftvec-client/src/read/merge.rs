@@ -7,9 +7,9 @@ use raftvec_api::limits::MAX_MESSAGE_BYTES;
 use raftvec_api::read_request::Operation;
 use raftvec_api::read_response::Result as ReadResult;
 use raftvec_api::{
-    Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, OrderedItems, OrderedScroll,
-    Query, QueryResult, ReadResponse, Result, Scroll, SessionToken, TenantStatus, ValueCounter,
-    ValueCounts, WriteResponse, require_field,
+    Description, Error, ErrorCode, GenerationStatus, ItemId, ItemPage, OrderedItems, Query,
+    QueryResult, ReadResponse, Result, Scroll, SessionToken, TenantStatus, ValueCounts,
+    WriteResponse,
 };
 
 const MAX_PAGE_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -79,7 +79,7 @@ pub(crate) fn merge_write_results(
 
 /// Picks the error that matters most to the caller: an unknown outcome, then one that a retry
 /// cannot resolve. Its token covers all of `errors`.
-fn merge_errors(errors: Vec<Error>) -> Option<Error> {
+pub(super) fn merge_errors(errors: Vec<Error>) -> Option<Error> {
     let missing_count = errors.iter().map(|error| error.missing_count).sum();
     let mut token = SessionToken::default();
     for shard_token in errors.iter().filter_map(|error| error.token.as_ref()) {
@@ -140,18 +140,8 @@ pub(crate) fn merge_read_results(
             return Err(Error::invalid_argument("target.route is missing"));
         }
         Operation::Count(_) => ReadResult::Count(responses.map(extract_count).sum::<Result<_>>()?),
-        Operation::Facet(facet) => {
-            let mut counter = ValueCounter::default();
-            for response in responses {
-                counter.add_counts(extract_value_counts(response)?.counts);
-            }
-            ReadResult::ValueCounts(counter.into_counts(facet.limit))
-        }
-        Operation::OrderedScroll(scroll) => {
-            let pages = responses
-                .map(extract_ordered_items)
-                .collect::<Result<_>>()?;
-            ReadResult::OrderedItems(merge_ordered_items(pages, scroll)?)
+        Operation::Facet(_) | Operation::OrderedScroll(_) => {
+            unreachable!("`StreamingMerge` merges these responses")
         }
         Operation::Describe(_) => {
             let parts = responses
@@ -194,20 +184,7 @@ fn merge_hits(mut parts: Vec<QueryResult>, query: &Query) -> QueryResult {
     merged
 }
 
-fn merge_ordered_items(pages: Vec<OrderedItems>, scroll: &OrderedScroll) -> Result<OrderedItems> {
-    let order = require_field("order", scroll.order.as_ref())?;
-    let mut items = Vec::from_iter(pages.into_iter().flat_map(|page| page.items));
-    items.sort_by(|left, right| {
-        let [left_id, right_id] =
-            [left, right].map(|entry| entry.item.as_ref().map(|item| &item.id));
-        (order.compare_values(left.value, right.value)).then(left_id.cmp(&right_id))
-    });
-    items.truncate(scroll.limit as usize);
-    let page = OrderedItems { items };
-    check_page_size(page.encoded_len(), scroll.limit).map(|()| page)
-}
-
-fn check_page_size(page_bytes: usize, limit: u32) -> Result<()> {
+pub(super) fn check_page_size(page_bytes: usize, limit: u32) -> Result<()> {
     if page_bytes <= MAX_MESSAGE_BYTES {
         return Ok(());
     }

@@ -8,6 +8,7 @@ mod hybrid;
 pub(crate) mod layout_refresh;
 pub(crate) mod merge;
 pub(crate) mod pinned_views;
+mod streaming_merge;
 mod term_weights;
 
 use std::collections::HashSet;
@@ -22,18 +23,19 @@ use raftvec_api::{
     Count, Describe, Description, Facet, Filter, Get, ItemId, Projection, Query, ReadRequest,
     ReadResponse, Result, Scroll, SessionToken, ViewPin, read_response,
 };
-use raftvec_resources::Reservation;
 
 use crate::attempts::outcome::call_shard;
 use crate::attempts::selection::Destination;
 use crate::read::admission::is_lookup;
 use crate::read::fan_out::{build_shard_query, compute_shard_k, find_truncated_responses};
-use crate::read::fan_out_memory::reserve_read_copies;
+use crate::read::fan_out_memory::{reserve_example_copies, reserve_read_copies};
 use crate::read::merge::{extract_count, extract_description, extract_page, merge_read_results};
 use crate::read::pinned_views::PinnedViews;
+use crate::read::streaming_merge::StreamingMerge;
 use crate::read::term_weights::{apply_cursor_statistics, needs_cursor_statistics};
 use crate::replicas::batching::Dispatch;
 use crate::replicas::replica::RequestClass;
+use crate::retained_memory::RetainedMemory;
 use crate::routing::Route;
 use crate::transport::response_memory::{reserve_items, reserve_shard_result};
 
@@ -106,6 +108,8 @@ impl<'a> Reader<'a> {
 
     async fn read_tenant(&self, operation: &Operation) -> Result<ReadResponse> {
         let _reservation = reserve_items(operation)?;
+        let _example_reservation =
+            reserve_example_copies(operation, self.route.shard_indexes.len())?;
         if let [shard_index] = self.route.shard_indexes[..] {
             if let Operation::Query(query) = operation
                 && query.effective_k.is_some()
@@ -147,23 +151,12 @@ impl<'a> Reader<'a> {
             vector,
             destination_count,
         )?;
-        let _example_reservation = match operation {
-            Operation::Query(query) if query.comparison.is_some() => {
-                Some(fan_out_memory::reserve_query_copies(query, shard_count)?)
-            }
-            _ => None,
-        };
         let parts = self.split_operation(operation);
-        let reads = parts.iter().map(|(shard_index, part)| {
-            // The refusal of one shard cancels the work of the others.
-            self.read_shard(*shard_index, part)
-                .map(|result| match result {
-                    Err(error) if error.admission_limit > 0 => Err(error),
-                    result => Ok(reserve_shard_result(result)),
-                })
-        });
-        let (mut responses, mut reservations): (Vec<_>, Vec<_>) =
-            try_join_all(reads).await?.into_iter().unzip();
+        if let Some(merge) = StreamingMerge::for_operation(operation)? {
+            return self.read_into_merge(&parts, merge).boxed().await;
+        }
+        let reads = self.read_parts(&parts, |result| Ok(reserve_shard_result(result)));
+        let (mut responses, mut reservations): (Vec<_>, Vec<_>) = reads.await?.into_iter().unzip();
         match operation {
             Operation::Query(query) => {
                 self.repeat_truncated_queries(query, &mut responses, &mut reservations)
@@ -178,13 +171,29 @@ impl<'a> Reader<'a> {
         merge_read_results(operation, responses)
     }
 
+    /// Sends each of `parts` to its shard, and passes each result to `accept_result` as it arrives.
+    /// An error of that function, or a shard's refusal of admission, cancels the other reads.
+    fn read_parts<'b, T>(
+        &'b self,
+        parts: &'b [(u32, Operation)],
+        accept_result: impl Fn(Result<ReadResponse>) -> Result<T> + Copy,
+    ) -> impl Future<Output = Result<Vec<T>>> {
+        try_join_all(parts.iter().map(move |(shard_index, part)| {
+            self.read_shard(*shard_index, part)
+                .map(move |result| match result {
+                    Err(error) if error.admission_limit > 0 => Err(error),
+                    result => accept_result(result),
+                })
+        }))
+    }
+
     /// Replaces the responses that end the merged page early. A replacement can be as large as a
     /// message, and can make the others unnecessary, so they are requested one at a time.
     async fn repeat_truncated_scrolls(
         &self,
         scroll: &Scroll,
         responses: &mut [Result<ReadResponse>],
-        reservations: &mut [Option<Reservation<'static>>],
+        reservations: &mut [RetainedMemory],
     ) {
         let mut replaced_indexes = HashSet::new();
         while let Some(index) = find_truncating_page(responses, scroll.limit)
@@ -205,7 +214,7 @@ impl<'a> Reader<'a> {
         &self,
         query: &Query,
         responses: &mut [Result<ReadResponse>],
-        reservations: &mut [Option<Reservation<'static>>],
+        reservations: &mut [RetainedMemory],
     ) {
         let shard_indexes = &self.route.shard_indexes;
         let shard_k = compute_shard_k(query.k, shard_indexes.len());

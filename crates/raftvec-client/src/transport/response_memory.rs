@@ -2,13 +2,14 @@
 
 use futures::StreamExt;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use prost::Message;
 use raftvec_api::limits::MAX_K;
 use raftvec_api::read_request::Operation;
 use raftvec_api::{Error, ReadResponse};
 use raftvec_resources::{Reservation, get_memory_budget};
 use tonic::Status;
 use tonic::body::Body;
+
+use crate::retained_memory::RetainedMemory;
 
 /// A flag, and the length of the message.
 const HEADER_BYTES: usize = 5;
@@ -17,30 +18,30 @@ const HEADER_BYTES: usize = 5;
 const MEMORY_PER_ITEM_BYTES: usize = 512;
 
 /// Reserves the structs of the most items that `operation` can return, if that exceeds a query's.
-pub(crate) fn reserve_items(operation: &Operation) -> Result<Option<Reservation<'static>>, Error> {
+pub(crate) fn reserve_items(operation: &Operation) -> Result<RetainedMemory, Error> {
     let item_count = match operation {
         Operation::Get(get) => get.ids.len(),
         Operation::Scroll(scroll) => scroll.limit as usize,
         Operation::OrderedScroll(scroll) => scroll.limit as usize,
         _ => 0,
     };
-    let reserve =
-        || get_memory_budget().reserve_response((item_count * MEMORY_PER_ITEM_BYTES) as u64);
-    let result = (item_count > MAX_K).then(reserve).transpose();
-    result.map_err(|refusal| Error::overloaded(refusal.to_string()))
+    match item_count {
+        ..=MAX_K => Ok(RetainedMemory::default()),
+        _ => RetainedMemory::reserve_bytes(item_count * MEMORY_PER_ITEM_BYTES),
+    }
 }
 
 /// A shard's result, with the reservation that must be kept until the merge.
-pub(crate) type ReservedResult = (Result<ReadResponse, Error>, Option<Reservation<'static>>);
+pub(crate) type ReservedResult = (Result<ReadResponse, Error>, RetainedMemory);
 
 /// Replaces a response with `OVERLOADED` unless the budget has room to keep it.
 pub(crate) fn reserve_shard_result(result: Result<ReadResponse, Error>) -> ReservedResult {
     let Ok(response) = &result else {
-        return (result, None);
+        return (result, RetainedMemory::default());
     };
-    match get_memory_budget().reserve_response(response.encoded_len() as u64) {
-        Ok(reservation) => (result, Some(reservation)),
-        Err(refusal) => (Err(Error::overloaded(refusal.to_string())), None),
+    match RetainedMemory::reserve_bytes(response.estimate_memory_bytes()) {
+        Ok(memory) => (result, memory),
+        Err(error) => (Err(error), RetainedMemory::default()),
     }
 }
 
