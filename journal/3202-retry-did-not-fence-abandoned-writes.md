@@ -18,6 +18,9 @@ write's own entry: the home shard need not be in the layout, and a shard cannot 
 **Cost.** A gRPC write with a caller's id takes one more log entry on the home shard, unless its router has acknowledged all lower sequences. While that shard is
 unavailable, such a write gets `OUTCOME_UNKNOWN`. HTTP writes are unaffected.
 
+**A false alarm.** One script's control failed once. On a busy core, `SIGSTOP` takes effect late, and the "paused" deletion applies before the later write is acknowledged. That happened in 91 of 270 tries,
+and in 58 of 116 on 0.4.0. In none did the deletion apply after the acknowledgment.
+
 **Remaining.** A change for all tenants that moves have made repeat itself twice or more has a further id, which no fence covers.
 
 **Tests.** `retry_records_the_sequences_that_its_first_attempt_had_not_abandoned`, `acknowledged_write_of_any_kind_stops_an_abandoned_one_of_any_kind`. They were not run

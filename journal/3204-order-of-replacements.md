@@ -26,13 +26,23 @@ Protecting every newer row is wrong too, for another article. Hence the test of 
 
 ## Cost
 
-A replacement of a split tenant takes two commits in sequence instead of one. TIMING
+A replacement of a split tenant takes two commits in sequence instead of one.
+
+| Median of 400 sequential requests of four items, on three shards; three alternating runs | Replacement, ms | Upsert, ms | Ratio |
+|---|---|---|---|
+| 0.4.0, release build | 4.9 to 5.2 | 4.1 to 4.3 | 1.2 |
+| With the fix, test build | 7.8 to 8.6 | 5.1 to 5.5 | 1.5 to 1.6 |
+
+The builds differ and the machine was busy, so only the ratios compare.
+
+In one run of 40 s, three keyed replacements raced on each of 3,640 articles, through three nodes that were killed 16 times. 61 attempts failed and were retried. Every article ended as one whole revision.
 
 Each shard keeps at most the replacements of its last 65,536 entries, and one for each tenant, in memory and in snapshots.
 
 ## Remaining
 
 `docs/internals/storage.md` lists the limits: dropped records give 504, a large or purged filter orders only its equals, and records do not follow a move. A delete by filter has no ticket.
+`retry_of_an_interrupted_replacement_keeps_its_rank_after_a_move` is the expected failure for the move. Its fix is to copy the records with the last import.
 
 **Tests.** `concurrent_replacements_on_a_split_tenant_leave_one_whole_revision`, `every_order_of_arrival_leaves_the_items_of_the_order_of_tickets`,
 `retry_of_an_interrupted_replacement_keeps_its_rank_among_later_ones`, and two more in the store's `replacement_order`. They were not run without the fix. The finder's script fails on 0.4.0, and passes now.

@@ -14,4 +14,4 @@
 
 **Remaining.** Two collections that both precede this release keep their overlapping versions.
 
-**Test.** `version_from_the_former_collection_does_not_match_an_item_of_the_new_one`. It was not run without the fix.
+**Test.** `version_from_the_former_collection_does_not_match_an_item_of_the_new_one`. It was not run without the fix. A second tester's script of the same bug fails on 0.4.0, and passes now.

@@ -264,3 +264,25 @@ async fn retry_of_a_refused_write_gets_the_same_error_after_a_move() {
             .await;
     }
 }
+
+/// A known issue: the records of replacements do not move with their tenant.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "both revisions remain")]
+async fn retry_of_an_interrupted_replacement_keeps_its_rank_after_a_move() {
+    let tenant = SplitTenant::create().await;
+    let (first, id) = (build_replacement(20..40, 0), build_write_id(1, 0));
+    let shard_index = tenant.shard_indexes[1];
+    (tenant.interrupt_write(&tenant.session, shard_index, first.clone(), id.clone())).await;
+    (tenant.write(build_replacement(40..60, 0), None).await).unwrap();
+    tenant
+        .network
+        .shards
+        .move_tenant(&list_shard_indexes())
+        .await;
+    tenant.write(first, id).await.unwrap();
+    assert_eq!(
+        tenant.list_ids().await,
+        Vec::from_iter(40..60),
+        "both revisions remain"
+    );
+}
