@@ -216,7 +216,9 @@ impl CatalogLeader {
             }),
         };
         let command = KeyedCommand::wrap_command(request_id, Some(uuid), command);
-        self.commit_command(&command).await.map(|_| Some(uuid))
+        let state = self.commit_command(&command).await?;
+        // An earlier attempt may have committed since the read, and `uuid` is then unused.
+        Ok((state.find_request(request_id)).map_or(Some(uuid), |request| request.collection_uuid))
     }
 
     fn select_shard_voters(
