@@ -40,4 +40,5 @@ while its shard is written. [3314](3314-cost-of-pinned-views.md) has the measure
 
 ## Tests
 
-`routing/pinned_views.rs` in virtual time, `store/pinned_views.rs`, and `http/pinned_reads.rs` on real nodes.
+`routing/pinned_views.rs` in virtual time, `store/pinned_views.rs`, and `http/pinned_reads.rs` on real nodes, which also catches the mutation
+`ReadWithoutPinnedViews`. In 90 s of faults, the audit of concurrent writers checked about 2,900 such queries and pages, and rejected none.

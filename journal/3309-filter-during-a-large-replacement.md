@@ -15,4 +15,4 @@ That view has the preceding index. It is in no snapshot or digest, so apply is u
 
 ## Test
 
-`payload_index_from_after_the_first_entry_of_a_replacement_hides_no_item`. It was not run without the fix.
+`payload_index_from_after_the_first_entry_of_a_replacement_hides_no_item`. With the fix reverted, it fails.

@@ -19,4 +19,4 @@ a write can change the frequency of a term that this item lacks, and so shift ot
 
 ## Test
 
-`writes_of_other_items_do_not_shift_the_pages_of_a_bm25_query`, for one shard, three shards and two tenants. Run on 0.4.0, that fails.
+`writes_of_other_items_do_not_shift_the_pages_of_a_bm25_query`, for one shard, three shards and two tenants. On 0.4.0 it fails, at its first check of the refusal.

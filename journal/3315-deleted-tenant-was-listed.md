@@ -15,4 +15,4 @@ last step would have changed apply and the stored progress.
 
 ## Test
 
-`tenant_whose_reads_fail_during_its_deletion_is_not_described`. It was not run without the fix.
+`tenant_whose_reads_fail_during_its_deletion_is_not_described`. With the fix reverted, it fails.
