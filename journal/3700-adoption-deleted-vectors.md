@@ -29,3 +29,4 @@ This follows from the code and was not run.
 ## Tests
 
 `kept_copy_has_its_vectors_whichever_tenant_gives_the_shard_its_schema` and `move_of_another_tenant_deletes_no_vector_of_a_quarantined_copy`, each with a named and an unnamed generation.
+Both failed in a build with the fix disabled.

@@ -10,7 +10,8 @@ Afterwards it had none, although the quarantine should list them as an `unfinish
 1. An overridden shard answered `ExportRows` before its recovery, on the argument that the move could not commit. It need not commit to do harm: the copier took
    the lost rows for deleted ones, and deleted them on the target.
 2. An attempt gives up after 60 s without its source, and the abort deleted the hidden partitions at once. An operator who needs more than a minute to run
-   `force-rejoin` therefore always lost them. The script did not reach this; it was found by reading.
+   `force-rejoin` therefore always lost them. This was found by reading. With a wait of 80 s before the override,
+   the script lost all 12,288 copied rows on 0.4.0, and kept all 16,384 with the fix (one run each).
 
 ## Fix
 
@@ -37,3 +38,4 @@ An abort takes one more commit. While a shard of an aborted attempt has no leade
 
 `overridden_shard_exports_no_row_to_a_move_before_it_has_recovered`, `abort_keeps_the_copy_of_a_source_that_has_lost_its_rows`,
 `abort_deletes_the_copy_once_the_source_has_cancelled` and `empty_partition_of_an_aborted_move_replaces_no_rows_in_a_later_one`. The model checker covers the new step.
+The first, second and fourth failed in a build with their part of the fix disabled.

@@ -23,3 +23,4 @@ A change for all tenants that applies between the command's read of the schemas 
 ## Test
 
 `added_shard_regains_the_changes_from_before_and_during_its_quarantine`.
+It failed in a build with the fix disabled.

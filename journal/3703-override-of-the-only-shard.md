@@ -21,3 +21,4 @@ Such a shard serves after one more commit and three reads.
 ## Test
 
 `override_of_the_only_shard_ends_markers_and_cached_layouts`.
+It failed in a build with the fix disabled.

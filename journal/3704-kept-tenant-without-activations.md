@@ -17,3 +17,4 @@ Treating an empty set as the defaults in apply lost: a tenant may have deactivat
 ## Test
 
 `tenant_whose_added_shard_lost_its_whole_move_has_the_default_activations`.
+It failed in a build with the fix disabled.

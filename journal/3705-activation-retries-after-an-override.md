@@ -28,3 +28,4 @@ asking all of them would apply a superseded change on a shard that was added sin
 ## Tests
 
 `retry_that_is_new_to_an_intact_shard_keeps_later_activations_on_an_overridden_one` and `retry_of_an_activation_that_the_recovery_has_not_repeated_is_not_acknowledged`.
+Both failed in a build with the fixes disabled.
