@@ -19,7 +19,7 @@ clusters, in alternating blocks of 60. Each cell has the medians of six runs: th
 The likely cause of the gains is that later reads need no ReadIndex round.
 
 A plain query should pay nothing. Beside the parent commit, it took 0 to 11% more CPU time in nine runs, with a median of 3%, and its median latency rose
-by 1 to 2%. Two clusters of one binary differed by up to 14%, so a single run shows nothing, but no run was faster. The cause was not found: that path gained two small
+by 0.4 to 5.5%. Two clusters of one binary differed by up to 14%, so a single run shows nothing, but no run was faster. The cause was not found: that path gained two small
 allocations and larger futures, and the machine had no instruction counters.
 
 ## Under writes
