@@ -86,10 +86,11 @@ impl Grouping {
         let deadline = source.context.get_deadline();
         // The response selects the requested parts again.
         source.projection.include_payload_path(&self.path);
+        let result_count = (self.group_count * self.group_size) as u32;
+        source.min_kept_count = Some(result_count);
         if source.has_prefetch() {
             return self.collect_ranked_groups(caller, source, deadline).await;
         }
-        let result_count = (self.group_count * self.group_size) as u32;
         let first_count = (result_count * OVERSAMPLING_FACTOR).min(MAX_K as u32);
         let mut count = first_count;
         let (mut condition, mut memory) = (None, HitMemory::default());

@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use raftvec_api::limits::{MAX_K, MAX_PREFETCHED_HIT_COUNT};
 use raftvec_api::{
-    Candidates, Error, Filter, Hit, Item, ItemId, Metric, Number, Order, OrderedScroll, Projection,
-    Query, QueryCursor, Result, Scroll, TermStatistics, Vector,
+    Candidates, Error, Filter, Hit, HitSelection, Item, ItemId, Metric, Number, Order,
+    OrderedScroll, Projection, Query, QueryCursor, Result, Scroll, TermStatistics, Vector,
 };
 use raftvec_client::{RetainedMemory, Session, reserve_query_copies};
 
@@ -94,6 +94,8 @@ pub struct HitSource {
     pub is_exact: bool,
     pub cursor: Option<TenantCursor>,
     pub score_threshold: Option<f32>,
+    /// Set if the result may have only the best this many of the hits that are read.
+    pub min_kept_count: Option<u32>,
     pub projection: Projection,
     pub context: ReadContext,
 }
@@ -314,8 +316,20 @@ impl HitSource {
             }),
             // This field needs cluster version 4, and a query without prefetch does not.
             score_threshold: self.score_threshold.filter(|_| self.has_prefetch()),
+            selection: self.build_selection(count),
             ..self.query.clone().unwrap_or_default()
         }
+    }
+
+    /// Returns which of the `count` hits of one tenant reach the result, unless all do.
+    fn build_selection(&self, count: u32) -> Option<HitSelection> {
+        let kept_count = self.min_kept_count.unwrap_or(count);
+        let min_kept_count = kept_count.div_ceil(self.tenants.len() as u32);
+        (min_kept_count < count || self.score_threshold.is_some()).then(|| HitSelection {
+            min_kept_count,
+            score_threshold: self.score_threshold,
+            ..HitSelection::default()
+        })
     }
 
     async fn find_tenant_hits(

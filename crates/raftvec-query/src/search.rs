@@ -67,6 +67,7 @@ impl Search {
                 excluded_ids: Vec::new(),
                 is_exact: plan.is_exact,
                 score_threshold: plan.score_threshold,
+                min_kept_count: plan.mmr.map(|_| hit_count - plan.offset),
                 projection: Projection::default(),
                 // Each execution replaces it.
                 context: ReadContext::new(Instant::now(), Duration::ZERO, ViewScope::default()),

@@ -14,22 +14,23 @@ const MIN_MERGED_K: u32 = 10;
 
 /// Returns the first request for each of `shard_count` shards.
 pub(crate) fn build_shard_query(query: &Query, shard_count: usize) -> Query {
-    let (k, effective_k) = compute_shard_share(query.k, shard_count);
-    Query {
-        k,
-        effective_k,
-        ..query.clone()
-    }
+    let mut query = query.clone();
+    limit_to_shard_share(&mut query, shard_count);
+    query
 }
 
-/// Returns the `k` and the `effective_k` of that request.
-pub(crate) fn compute_shard_share(k: u32, shard_count: usize) -> (u32, Option<u32>) {
-    let shard_k = compute_shard_k(k, shard_count);
+/// Makes `query`, apart from its prefetches, that request.
+pub(crate) fn limit_to_shard_share(query: &mut Query, shard_count: usize) {
+    let k = query.k;
+    query.k = compute_shard_k(k, shard_count);
     // Each other hit is in a hit's shard with probability 1 / `shard_count`. The mean rank of a hit
     // within its shard is therefore that of a search for `effective_k` hits.
-    let effective_k =
-        (shard_k < k && k >= MIN_MERGED_K).then(|| 1 + (k - 1).div_ceil(shard_count as u32));
-    (shard_k, effective_k)
+    query.effective_k =
+        (query.k < k && k >= MIN_MERGED_K).then(|| 1 + (k - 1).div_ceil(shard_count as u32));
+    if shard_count > 1 {
+        let selection = query.selection.get_or_insert_default();
+        (selection.shard_count, selection.merged_k) = (shard_count as u32, k);
+    }
 }
 
 /// Returns the number of hits to request first from each of `shard_count` shards.
@@ -93,6 +94,10 @@ mod tests {
                 shard_count,
             );
             assert_eq!((query.k, query.effective_k), expected);
+            assert_eq!(
+                (query.selection).map(|selection| (selection.shard_count, selection.merged_k)),
+                (shard_count > 1).then_some((shard_count as u32, k))
+            );
         }
     }
 }

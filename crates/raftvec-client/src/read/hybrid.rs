@@ -18,7 +18,7 @@ use raftvec_sparse::TermStatistics;
 use tokio::time::{Instant, timeout};
 
 use crate::read::Reader;
-use crate::read::fan_out::{compute_shard_k, compute_shard_share, find_truncated_results};
+use crate::read::fan_out::{compute_shard_k, find_truncated_results, limit_to_shard_share};
 use crate::read::fan_out_memory::reserve_query_copies;
 use crate::read::merge::{extract_page, extract_query_result};
 use crate::read::term_weights::{
@@ -345,7 +345,7 @@ fn build_shard_request(query: &Query, share_count: usize) -> Query {
     };
     let Ok(()) = query.visit_parts_mut(&mut |part| {
         if part.prefetch.is_empty() {
-            (part.k, part.effective_k) = compute_shard_share(part.k, share_count);
+            limit_to_shard_share(part, share_count);
         }
         Ok::<_, std::convert::Infallible>(())
     });
