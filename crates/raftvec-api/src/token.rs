@@ -32,7 +32,7 @@ impl SessionToken {
         Self {
             collection_uuid: collection_uuid.into(),
             positions: [(shard_index, log_index)].into(),
-            other_tokens: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -41,6 +41,13 @@ impl SessionToken {
         Self {
             collection_uuid: "unknown".to_owned(),
             ..Self::default()
+        }
+    }
+
+    /// Records that the position of `shard_index` is from the override of `epoch`, unless that is 0.
+    pub fn set_override_epoch(&mut self, shard_index: u32, epoch: u64) {
+        if epoch > 0 && self.positions.contains_key(&shard_index) {
+            self.override_epochs.insert(shard_index, epoch);
         }
     }
 
@@ -54,6 +61,7 @@ impl SessionToken {
             self.clone_from(other);
         }
         advance_positions(&mut self.positions, &other.positions);
+        advance_positions(&mut self.override_epochs, &other.override_epochs);
     }
 
     fn parse_text(text: &str) -> Option<Self> {
@@ -91,6 +99,14 @@ impl ReadRequest {
             .filter(|token| token.collection_uuid == collection_uuid)
             .filter_map(|token| token.positions.get(&shard_index).copied())
             .max()
+    }
+
+    /// Returns the epoch of the last override of a shard that the request's tokens have seen, or 0.
+    pub fn get_token_override_epoch(&self, shard_index: u32) -> u64 {
+        let epochs = self.tokens.iter().map(|token| &token.override_epochs);
+        epochs
+            .filter_map(|epochs| epochs.get(&shard_index).copied())
+            .fold(0, u64::max)
     }
 }
 

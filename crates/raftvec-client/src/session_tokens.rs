@@ -30,6 +30,7 @@ fn copy_positions(token: &SessionToken) -> SessionToken {
     SessionToken {
         collection_uuid: token.collection_uuid.clone(),
         positions: token.positions.clone(),
+        override_epochs: token.override_epochs.clone(),
         other_tokens: Vec::new(),
     }
 }

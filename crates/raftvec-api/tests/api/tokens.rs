@@ -9,7 +9,7 @@ fn generate_token() -> impl Strategy<Value = SessionToken> {
         .prop_map(|(collection_uuid, positions)| SessionToken {
             collection_uuid,
             positions,
-            other_tokens: Vec::new(),
+            ..SessionToken::default()
         })
 }
 

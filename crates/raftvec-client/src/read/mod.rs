@@ -347,12 +347,15 @@ impl<'a> Reader<'a> {
         dispatch: &Dispatch,
     ) -> ReadRequest {
         let (uuid, shard_index) = (&self.route.collection.uuid, read.shard_index);
+        let token = read.token_position.map(|position| {
+            let mut token = SessionToken::new(uuid, shard_index, position);
+            let epoch = self.request.get_token_override_epoch(shard_index);
+            token.set_override_epoch(shard_index, epoch);
+            token
+        });
         ReadRequest {
             target: Some(self.route.build_target(shard_index)),
-            tokens: Vec::from_iter(
-                (read.token_position)
-                    .map(|position| SessionToken::new(uuid, shard_index, position)),
-            ),
+            tokens: Vec::from_iter(token),
             view_pin: read.view_pin,
             max_staleness_ms: self.request.max_staleness_ms,
             timeout_ms: Some(self.route.compute_node_timeout_ms()),

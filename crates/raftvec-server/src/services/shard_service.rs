@@ -65,9 +65,10 @@ impl ShardService {
             }
             let tenant = get_tenant(&request.target).to_owned();
             let commit = self.commit_write(shard.clone(), request);
-            (shard.machine.write_latency)
+            let result = (shard.machine.write_latency)
                 .time_request(get_collection_name(&shard), &tenant, commit)
-                .await
+                .await;
+            add_override_epoch(&shard, result, |response| response.token.as_mut())
         }
         .await;
         self.metrics
@@ -88,12 +89,14 @@ impl ShardService {
             let is_monitoring = request.is_describe();
             let tenant = get_tenant(&request.target).to_owned();
             let read = pin!(self.evaluate_read(shard.clone(), request, arrival_time));
-            if is_monitoring {
-                return read.await;
-            }
-            (shard.machine.read_latency)
-                .time_request(get_collection_name(&shard), &tenant, read)
-                .await
+            let result = if is_monitoring {
+                read.await
+            } else {
+                (shard.machine.read_latency)
+                    .time_request(get_collection_name(&shard), &tenant, read)
+                    .await
+            };
+            add_override_epoch(&shard, result, |response| response.token.as_mut())
         }
         .await;
         self.metrics
@@ -201,13 +204,33 @@ fn get_collection_name(shard: &ShardReplica) -> &str {
     (shard.collection.spec.as_ref()).map_or("", |spec| &spec.name)
 }
 
+/// Names the shard's history in the token of a response or an error. The store's own tokens omit
+/// it, because they are part of its recorded results.
+fn add_override_epoch<T>(
+    shard: &ShardReplica,
+    mut result: Result<T>,
+    get_token: impl FnOnce(&mut T) -> Option<&mut SessionToken>,
+) -> Result<T> {
+    let token = match &mut result {
+        Ok(response) => get_token(response),
+        Err(error) => error.token.as_deref_mut(),
+    };
+    if let Some(token) = token {
+        token.set_override_epoch(shard.shard_index, shard.machine.shard.get_override_epoch());
+    }
+    result
+}
+
 fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsistency {
     let tenant = get_tenant(&request.target);
     // A token need not cover a tenant's declaration, since its items may all be on other shards.
     // Only a linearizable read can therefore conclude that an unknown tenant is empty.
     let knows_tenant = tenant.is_empty() || shard.machine.shard.has_tenant(tenant);
+    // A replica that has missed an override may have reached the position in another history.
+    let knows_override = request.get_token_override_epoch(shard.shard_index)
+        <= shard.machine.shard.get_override_epoch();
     match request.get_token_position(&shard.collection.uuid, shard.shard_index) {
-        Some(index) if knows_tenant => ReadConsistency::Session {
+        Some(index) if knows_tenant && knows_override => ReadConsistency::Session {
             index: if raftvec_mutation::is_enabled(Mutation::IgnoreSessionToken) {
                 0
             } else {

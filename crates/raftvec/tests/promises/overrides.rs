@@ -1,6 +1,7 @@
 //! `force-rejoin` shortens a log, and affects only the writes in the lost entries.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::ensure;
 use raftvec_api::*;
@@ -78,6 +79,51 @@ async fn session_continues_with_greater_item_versions_after_an_override() {
     fixture.trim_logs().await;
     fixture.restart_cluster().await;
     assert!(upsert_item(&fixture, 51).await > new_version);
+}
+
+/// The disks from before the override stand for a replica that is cut off during it.
+#[tokio::test]
+async fn replica_that_missed_an_override_refuses_a_later_token() {
+    let mut fixture = Fixture::start(build_spec(1)).await;
+    upsert_item(&fixture, 0).await;
+    fixture.cluster.nodes[0].kill().unwrap();
+    for revision in 1..50 {
+        upsert_item(&fixture, revision).await;
+    }
+    let lost_token = fixture.session.get_token().unwrap();
+    let mut old_disks = Vec::new();
+    for node in &mut fixture.cluster.nodes {
+        node.kill().unwrap();
+        old_disks.push(node.copy_disk().unwrap());
+    }
+    override_from_first_node(&mut fixture, 1).await;
+    let writer = fixture.open_new_session();
+    retry_until_ok(|| writer.delete(build_ids([0]))).await;
+    let later_token = writer.get_token().unwrap();
+    assert!(later_token.positions[&0] < lost_token.positions[&0]);
+
+    for (node, disk) in fixture.cluster.nodes.iter_mut().zip(&old_disks) {
+        node.kill().unwrap();
+        node.restore_disk(disk).unwrap();
+        node.simulate_reboot().unwrap();
+    }
+    fixture.start_stopped_nodes().await;
+    let (client, node_id) = (
+        fixture.cluster.connect().unwrap(),
+        fixture.get_node_id(2).await,
+    );
+    let [earlier_reader, later_reader] = [lost_token, later_token].map(|token| {
+        let session = client.open_session(COLLECTION).with_read_node(node_id);
+        session.merge_token(&token);
+        session.with_max_staleness(Duration::from_hours(1))
+    });
+    assert_eq!(retry_until_ok(|| earlier_reader.count(None)).await, 1);
+    for node in &mut fixture.cluster.nodes[..2] {
+        node.kill().unwrap();
+    }
+    assert_eq!(retry_until_ok(|| earlier_reader.count(None)).await, 1);
+    let result = later_reader.with_timeout(SHORT_TIMEOUT).count(None).await;
+    assert_error(result, ErrorCode::Unavailable);
 }
 
 #[tokio::test]
