@@ -32,8 +32,12 @@ None of this affects the state, so it also rescues logs that 0.4.0 has committed
 
 ## Cost
 
-Above about the growth limit, shards apply one at a time.
+Above about the growth limit, shards apply one at a time. In a profile of 3,000 single upserts, the new functions and the measurement of memory had under 0.2% of the node's samples.
+
+A comparison with the release binary does not isolate this change: my build had no LTO and included other fixes, and the load average was 80. In three alternating runs, it took 910 to 945 µs of CPU
+time for a single upsert against 595 to 742, and 4.1 s for overwriting 40,000 items of 2 KB three times against 3.4 to 3.8.
 
 ## Tests
 
-`memory::random_load` fills nodes under `RLIMIT_DATA`, sends bursts of expensive operations in a seeded order, and restarts all nodes between them.
+`memory::random_load` fills nodes under `RLIMIT_DATA`, sends bursts of expensive operations in a seeded order, and restarts all nodes between them. Seeds 1 to 7 pass. On 0.4.0, a node of the default
+variant aborts after the edits of sparse items, and the variant with payloads on disk did not get past its deletes in 170 s. It has too few shards for the merges of reads, and no moves or backfills.

@@ -25,4 +25,4 @@ A backup from before cluster version 5 still needs memory for its payloads. So d
 
 ## Tests
 
-`shard_is_repaired_only_on_a_node_that_leaves_payloads_on_disk` and `backup_is_restored_on_a_node_that_leaves_payloads_on_disk`.
+`shard_is_repaired_only_on_a_node_that_leaves_payloads_on_disk` and `backup_is_restored_on_a_node_that_leaves_payloads_on_disk`. Both fail on 0.4.0.
