@@ -33,3 +33,5 @@ Terms in the status jump after the command. An epoch has room for at least 8,000
 ## Test
 
 `only_copy_survives_a_trimmed_fork_after_a_false_statement`, with 0 and 12 later elections, which also checks that it fails with the mutation `ReuseTermAfterRecover`.
+
+The original script then passed 20 of 20 runs, twice.
