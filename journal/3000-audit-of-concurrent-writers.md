@@ -2,7 +2,7 @@
 
 The [sixth audit](2320-sixth-audit.md) gives each key one writer, and injects one fault at a time. An independent test of release 0.4.0 wrote a second checker,
 with shared keys, overlapping faults and a search for a linearization. It found only two minor bugs, while tests that began with the code found over a hundred: its
-workload lacked their requests and faults. An independent test of replication added those, and made the checker `audit/linearizability`. [audit/README.md](../audit/README.md#concurrent-writers) describes it.
+workload lacked their requests and faults. An independent test of replication added those, and made the checker `audit/linearizability`. `audit/README.md` describes it.
 
 ## Design
 

@@ -334,7 +334,7 @@ impl Target {
     pub fn validate(&self) -> Result<()> {
         check_name("collection", &self.collection, 1)?;
         if let Some(alias) = self.find_alias_route() {
-            let name_count = alias.deleted_collections.len();
+            let name_count = alias.deleted_collections.lines().count();
             check_range(
                 "number of deleted_collections",
                 name_count,

@@ -39,7 +39,7 @@ impl AliasCheck {
         Box::new(AliasRoute {
             topology_version: self.topology_version,
             is_confirmed: self.is_confirmed(),
-            deleted_collections: self.deleted_collections.clone(),
+            deleted_collections: self.deleted_collections.join("\n"),
         })
     }
 }

@@ -29,7 +29,7 @@ pub async fn check_deleted_writes(
                 alias.topology_version
             )));
         }
-        for name in &alias.deleted_collections {
+        for name in alias.deleted_collections.lines() {
             check_collection(cluster, name, request, write_id).await?;
         }
     }
