@@ -34,6 +34,9 @@ I chose the second. The account was not built or timed: it loses on the second a
 - The shards' 192 bytes for each facet value would refuse merges that fit. The merge reserves the table's real size instead, and selects its result without a sorted copy of the table.
 - My first version kept the table's reservation to the end, so the table counted twice. A proxy of 256 MiB then refused a million values on 20 shards, which 0.4.0 answered.
   A table of over 1 MiB is now reserved only while it is allocated.
+- Reserving MMR's candidates in full refused 49 of 100 concurrent queries of 3.6 MB at that proxy, which 0.4.0 answered. The selection now reads the hits' own vectors
+  instead of copies. Hits of over 1 MiB only cause a check of the measured usage, which already includes them. In two runs, 5 and 8 of the 100 were still refused, while their hits filled the proxy.
 - Charging every read of a request until its end needs no care at call sites, but would refuse queries of 100 tenants that keep one tenant's worth of hits.
 
 **Cost.** Reserved memory that is already allocated counts twice, as an unread response does. A facet is still exact, so one whose distinct values do not fit in one table is refused.
+A plain query was not timed.

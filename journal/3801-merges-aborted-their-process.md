@@ -20,5 +20,5 @@
 
 **Cost.** A query of one shard does no further work. One of several shards adds up its hits' struct sizes. Batches, groups and queries of several tenants copy the payloads and vectors that they keep.
 
-**Tests.** `tests/test_read_memory.py` sends each request through a proxy of 256 MiB. All seven fail on 0.4.0: five abort the proxy, and the ordered page and the batch get 429.
+**Tests.** `tests/test_read_memory.py` sends each request through a proxy of 256 MiB. Seven fail on 0.4.0: five abort the proxy, and the ordered page and the batch get 429. That of MMR was not run without the fix.
 No test shows the reservations of descriptions, of several tenants or of the formatting alone: bursts of the last two aborted nothing on 0.4.0 either.

@@ -145,6 +145,12 @@ def test_concurrent_recommendations_are_answered_or_refused(proxy, examples_path
     check_concurrent_requests(proxy, examples_path, body, expected)
 
 
+def test_concurrent_mmr_queries_are_answered_or_refused(proxy, examples_path):
+    query = {"nearest": 1, "mmr": {"candidates_limit": 3 * EXAMPLE_COUNT}}
+    body = {"query": query, "limit": 30, "params": {"exact": True}}
+    check_concurrent_requests(proxy, examples_path, body, get_result(proxy, examples_path, body))
+
+
 def test_batch_does_not_keep_the_hits_before_its_offsets(node, proxy):
     payload = {"text": "x" * 4500}
     points = [{"id": index, "vector": [-index, 0], "payload": payload} for index in range(100)]

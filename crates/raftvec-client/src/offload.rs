@@ -40,7 +40,7 @@ pub async fn format_by_size<T: Send + 'static>(
     format: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let memory = (byte_count > MAX_INLINE_BYTES)
-        .then(|| RetainedMemory::reserve_bytes(byte_count))
+        .then(|| RetainedMemory::reserve_allocated(byte_count))
         .transpose()?;
     let run_format = move || {
         drop(memory);

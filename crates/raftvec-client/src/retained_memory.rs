@@ -3,6 +3,10 @@
 use raftvec_api::{Error, Result};
 use raftvec_resources::{Reservation, get_memory_budget};
 
+/// The budget admits this size only against the measured usage, which includes what is allocated.
+/// Reserving all of a larger allocation afterwards would count it twice.
+pub(crate) const MEASURED_BYTES: usize = 1 << 20;
+
 /// The reservation of what a read keeps while it waits for further responses or for a thread. The
 /// budget admits small responses even in a full process, so only this bounds their sum.
 #[derive(Default)]
@@ -14,6 +18,15 @@ impl RetainedMemory {
         match get_memory_budget().reserve_response(byte_count as u64) {
             Ok(reservation) => Ok(Self(Some(reservation))),
             Err(refusal) => Err(Error::overloaded(refusal.to_string())),
+        }
+    }
+
+    /// Like [`Self::reserve_bytes`], for memory that is already allocated and will not be copied. From
+    /// [`MEASURED_BYTES`] on, it only checks the measured usage.
+    pub fn reserve_allocated(byte_count: usize) -> Result<Self> {
+        match byte_count {
+            ..MEASURED_BYTES => Self::reserve_bytes(byte_count),
+            _ => Self::reserve_bytes(MEASURED_BYTES).map(|_| Self::default()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use raftvec_api::{Error, Metric, Result};
+use raftvec_api::{Error, Metric, Result, Vector};
 use raftvec_client::{RetainedMemory, run_by_size};
 
 use crate::hit_source::TenantHit;
@@ -15,8 +15,8 @@ const STEP_BYTES: usize = 32 << 20;
 
 struct Candidate {
     hit: TenantHit,
-    /// Padded with zeros to a multiple of [`LANE_COUNT`].
-    values: Vec<f32>,
+    /// It shares its values with `hit`.
+    vector: Vector,
     query_similarity: f32,
     /// The highest similarity to a selected hit.
     redundancy: f32,
@@ -37,16 +37,14 @@ pub async fn select_diverse_hits(
         .map(|vector| vector.values.len())
         .sum::<usize>()
         .max(1);
-    // The hits wait for each step's thread, and the candidates copy their vectors.
-    let _memory = RetainedMemory::reserve_bytes(hits.iter().map(TenantHit::measure_bytes).sum())?;
-    let create_selection = move || {
-        let create_candidate = |hit| Candidate::new(hit, &generation, metric);
-        Ok(Selection {
-            candidates: hits.into_iter().map(create_candidate).collect(),
-            ..Selection::default()
-        })
+    // The hits wait for each step's thread.
+    let hit_bytes = hits.iter().map(TenantHit::measure_bytes).sum();
+    let _memory = RetainedMemory::reserve_allocated(hit_bytes)?;
+    let create_candidate = |hit| Candidate::new(hit, &generation, metric);
+    let mut selection = Selection {
+        candidates: hits.into_iter().map(create_candidate).collect(),
+        ..Selection::default()
     };
-    let mut selection = run_by_size(pass_bytes, create_selection).await?;
     while selection.hits.len() < count {
         if Instant::now() >= deadline {
             return Err(Error::deadline_exceeded(format!(
@@ -78,7 +76,7 @@ impl Selection {
         let mut best_gain = f32::NEG_INFINITY;
         self.best_index = 0;
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
-            let similarity = compute_similarity(metric, &candidate.values, &selected.values);
+            let similarity = compute_similarity(metric, &candidate.vector, &selected.vector);
             candidate.redundancy = candidate.redundancy.max(similarity);
             let gain =
                 (1.0 - diversity) * candidate.query_similarity - diversity * candidate.redundancy;
@@ -97,22 +95,20 @@ impl Candidate {
             .item
             .as_ref()
             .and_then(|item| item.find_vector(generation));
-        let mut values = vector.map(|vector| vector.to_floats()).unwrap_or_default();
-        values.resize(values.len().next_multiple_of(LANE_COUNT), 0.0);
         Self {
             query_similarity: match metric {
                 Metric::Euclidean => -hit.hit.score.powi(2),
                 Metric::Cosine | Metric::Dot => hit.hit.score,
             },
             redundancy: f32::NEG_INFINITY,
-            values,
+            vector: vector.cloned().unwrap_or_default(),
             hit,
         }
     }
 }
 
 /// Higher is nearer. Like Qdrant, it uses the squared Euclidean distance.
-fn compute_similarity(metric: Metric, left: &[f32], right: &[f32]) -> f32 {
+fn compute_similarity(metric: Metric, left: &Vector, right: &Vector) -> f32 {
     match metric {
         Metric::Euclidean => -sum_terms(left, right, |x, y| (x - y) * (x - y)),
         // Cosine vectors are normalized when they are stored.
@@ -120,15 +116,18 @@ fn compute_similarity(metric: Metric, left: &[f32], right: &[f32]) -> f32 {
     }
 }
 
-fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f32, f32) -> f32) -> f32 {
+fn sum_terms(left: &Vector, right: &Vector, compute_term: impl Fn(f32, f32) -> f32) -> f32 {
     let mut sums = [0.0; LANE_COUNT];
-    for (left, right) in left
-        .chunks_exact(LANE_COUNT)
-        .zip(right.chunks_exact(LANE_COUNT))
-    {
+    let compute_term = |x, y| compute_term(f32::from_le_bytes(x), f32::from_le_bytes(y));
+    let [(left_chunks, left_rest), (right_chunks, right_rest)] =
+        [left, right].map(|vector| vector.values.as_chunks().0.as_chunks::<LANE_COUNT>());
+    for (left, right) in left_chunks.iter().zip(right_chunks) {
         for lane in 0..LANE_COUNT {
             sums[lane] += compute_term(left[lane], right[lane]);
         }
+    }
+    for (sum, (&x, &y)) in sums.iter_mut().zip(left_rest.iter().zip(right_rest)) {
+        *sum += compute_term(x, y);
     }
     sums.iter().sum()
 }
@@ -140,6 +139,13 @@ mod tests {
     use raftvec_api::{ErrorCode, Hit, Item, Vector};
 
     use super::*;
+
+    #[test]
+    fn similarity_includes_the_values_after_the_last_whole_chunk() {
+        let [left, right] = [2.0, 5.0].map(|value| Vector::new("a", &[value; 2 * LANE_COUNT + 3]));
+        assert_eq!(compute_similarity(Metric::Dot, &left, &right), 350.0);
+        assert_eq!(compute_similarity(Metric::Euclidean, &left, &right), -315.0);
+    }
 
     #[tokio::test]
     async fn selection_of_several_steps_keeps_its_order_and_stops_at_its_deadline() {

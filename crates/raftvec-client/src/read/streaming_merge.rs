@@ -14,11 +14,8 @@ use crate::read::Reader;
 use crate::read::merge::{
     check_page_size, extract_ordered_items, extract_value_counts, merge_errors,
 };
-use crate::retained_memory::RetainedMemory;
+use crate::retained_memory::{MEASURED_BYTES, RetainedMemory};
 
-/// A larger table is admitted against the measured usage, and is then a part of it. Keeping its
-/// reservation would count it twice.
-const MAX_RETAINED_TABLE_BYTES: usize = 1 << 20;
 /// Two candidates of the selection, and one element of the result.
 const MEMORY_PER_COUNT_BYTES: usize = 3 * size_of::<ValueCount>();
 
@@ -73,7 +70,7 @@ impl<'a> StreamingMerge<'a> {
             Elements::Values(counter) => {
                 let list = extract_value_counts(response)?;
                 let table_bytes = counter.estimate_table_bytes(list.counts.len());
-                let retained_bytes = table_bytes.min(MAX_RETAINED_TABLE_BYTES);
+                let retained_bytes = table_bytes.min(MEASURED_BYTES);
                 self.memory.grow_to(self.received_bytes + retained_bytes)?;
                 let may_grow = table_bytes > counter.estimate_table_bytes(0).max(retained_bytes);
                 let _new_table = may_grow
