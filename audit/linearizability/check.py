@@ -40,7 +40,42 @@ def is_refusal(status: int) -> bool:
     return status == 503 or (400 <= status < 500 and status != 408)
 
 
-def resolve_write(write: Json, tenant: Json, violations: list[Finding]) -> Json | None:
+def is_deletion(op: Json) -> object:
+    """Returns whether the write `op` makes its tenant refuse requests until it is created again."""
+    return op["kind"] in ("delete_shard_key", "delete_collection") or op.get("is_explicit")
+
+
+def is_creation(op: Json) -> object:
+    """Returns whether the write `op` creates its tenant."""
+    return op["kind"] in ("create_shard_key", "create_collection")
+
+
+def is_retry_after_recreation(write: Json, attempt: Json, writes: list[Json]) -> bool:
+    """Returns whether the 409 of `attempt` can follow a deletion and a creation after `write`."""
+    if attempt["status"] != 409 or "deleted and created again" not in attempt["error"]:
+        return False
+    candidates = [op for op in writes if op["status"] in (200, None)]
+    return any(
+        max(write["start"], deletion["start"]) < min(deletion["end"], creation["end"])
+        and max(deletion["start"], creation["start"]) < attempt["end"]
+        for deletion in filter(is_deletion, candidates)
+        for creation in filter(is_creation, candidates)
+    )
+
+
+def check_retries(tenant: Json, writes: list[Json], violations: list[Finding]) -> None:
+    """An acknowledged write has no finally refused attempt, unless its tenant was created again."""
+    for write in writes if tenant["name"] else ():
+        refused = [a for a in write["attempts"] if a["status"] in FINAL_REFUSALS]
+        if (
+            write["status"] == 200
+            and not write.get("batch_index")
+            and not all(is_retry_after_recreation(write, attempt, writes) for attempt in refused)
+        ):
+            violations.append(("attempts_are_acknowledged_and_refused", write))
+
+
+def resolve_write(write: Json, violations: list[Finding]) -> Json | None:
     """Returns `write` with its interval and status from all attempts, or None if none can apply."""
     attempts = sorted(write["attempts"], key=lambda attempt: attempt["end"])
     acknowledged = [a for a in attempts if a["status"] == 200]
@@ -48,8 +83,6 @@ def resolve_write(write: Json, tenant: Json, violations: list[Finding]) -> Json 
     refused = [a for a in attempts if a["status"] in FINAL_REFUSALS]
     if len({a["count"] for a in acknowledged if a["count"] is not None}) > 1:
         violations.append(("retry_has_another_count", write))
-    if acknowledged and refused and tenant["name"] and not write.get("batch_index"):
-        violations.append(("attempts_are_acknowledged_and_refused", write))
     if acknowledged:
         first = acknowledged[0]
         start = min(a["start"] for a in acknowledged + unknown)
@@ -234,17 +267,14 @@ def check_settings(operations: list[Json], violations: list[Finding]) -> None:
     """All shards of a split tenant have an acknowledged change that no opposite one overlaps."""
     writes = [op for op in operations if op["type"] == "write" and op["status"] in (200, None)]
 
-    def is_deletion(op: Json) -> object:
-        return op["kind"] in ("delete_shard_key", "delete_collection") or op.get("is_explicit")
-
-    def is_creation(op: Json) -> object:
-        return op["kind"] in ("create_shard_key", "create_collection")
-
     def is_activation(op: Json) -> object:
         return op["kind"] in ("activate", "create_collection")
 
     def is_deactivation(op: Json) -> object:
         return op["kind"] in ("deactivate", "deactivate_all")
+
+    def ends_activation(op: Json) -> object:
+        return is_deactivation(op) or (is_deletion(op) and op["kind"] != "delete_collection")
 
     def is_item_request(op: Json) -> object:
         return (
@@ -271,10 +301,10 @@ def check_settings(operations: list[Json], violations: list[Finding]) -> None:
                 is_item_request(op) and op["status"] == 404 and "has been deleted" in get_error(op)
             ),
         ),
-        (is_activation, is_deactivation, lambda op: op["status"] == 200 and omits_v2(op)),
+        (is_activation, ends_activation, lambda op: op["status"] == 200 and omits_v2(op)),
         (
             is_activation,
-            is_deactivation,
+            ends_activation,
             lambda op: op["type"] == "read" and op["status"] == 409 and op["staleness_s"] is None,
         ),
         (
@@ -319,8 +349,10 @@ def check_requests(tenant: Json, events: list[Json]) -> tuple[list[Finding], int
     violations: list[Finding] = []
     undecided_count = 0
     reads = [event for event in events if event["type"] == "read"]
-    writes = [resolve_write(e, tenant, violations) for e in events if e["type"] == "write"]
-    operations = reads + [write for write in writes if write]
+    resolved = [resolve_write(e, violations) for e in events if e["type"] == "write"]
+    writes = [write for write in resolved if write]
+    operations = reads + writes
+    check_retries(tenant, writes, violations)
     ignore_overlapping_deletion_results(operations)
     check_versions(tenant, reads, violations)
     if tenant["is_split"]:

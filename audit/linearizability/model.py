@@ -107,6 +107,11 @@ def requires_existing_keys(write: Json) -> bool:
     return write["kind"] in kinds and "keys" in write
 
 
+def removes_omitted_vectors(write: Json) -> bool:
+    """Returns whether `write` replaces v1 and omits v2, whose removal its request must allow."""
+    return write["kind"] == "update_dense" and not write.get("has_v2")
+
+
 def list_write_results(
     write: Json, state: State, multiplicities: list[int]
 ) -> list[tuple[State, int, int | None]]:
@@ -114,7 +119,8 @@ def list_write_results(
     exists, is_active, items = state
     kind = write["kind"]
     if kind == "create_shard_key":
-        return [((True, is_active, items), 200, None)]
+        # A tenant that is created again has the default activations, which omit v2.
+        return [((True, exists and is_active, items), 200, None)]
     if kind == "create_collection":
         # Concurrent equal creations all succeed.
         return (

@@ -27,7 +27,7 @@ class History:
         self.reads = [event for event in self.events if event["type"] == "read"]
         writes = [e for e in self.events if e["type"] == "write" and not e.get("is_repetition")]
         self.originals = {write["number"]: write for write in writes}
-        self.writes = [w for e in self.originals.values() if (w := resolve_write(e, tenant, []))]
+        self.writes = [w for e in self.originals.values() if (w := resolve_write(e, []))]
 
     def list_effective_writes(self, start: float, end: float, key: int | None = None) -> list[Json]:
         """Returns the writes that can change `key`, or any key, between `start` and `end`."""

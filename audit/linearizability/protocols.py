@@ -418,6 +418,7 @@ def build_native_write(tenant: Json, write: Json) -> Json:
                 write["version"],
             )
         if name == "update_vectors":
+            fields["removes_omitted_vectors"] = model.removes_omitted_vectors(write)
             return {name: fields | {"requires_existing_ids": True}}
         return {"conditional_upsert" if len(fields) > 1 else "upsert": fields}
     ids = {"ids": [{"number": i} for i in body.get("points", ())]}

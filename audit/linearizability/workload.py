@@ -336,6 +336,8 @@ class Workload:
         collection, attempts, headers = self.choose_collection(tenant), [], {}
         if is_keyed and api != "native":
             headers["idempotency-key"] = uuid.uuid4().hex
+        if api != "native" and any(map(model.removes_omitted_vectors, writes)):
+            headers["x-raftvec-remove-omitted-vectors"] = "true"
         has_sequence = api == "native" and is_keyed and draw() < 0.6
         if api == "native":
             fields = {"target": {"collection": collection, "tenant": tenant["name"]}}
