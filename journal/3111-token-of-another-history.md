@@ -23,7 +23,7 @@ A token also has the override epoch of each shard that has had one. A replica wh
 ## Cost
 
 About 11 bytes in a token for each overridden shard, and none for the others. A router of 0.4.0 drops the field, so the fix is complete at cluster version 5.
-A position that a token gets only as a moved tenant's dependency has no epoch.
+A position that a token gets only as a moved tenant's dependency had no epoch, which journal 3033 fixes.
 
 ## Test
 

@@ -51,6 +51,16 @@ impl SessionToken {
         }
     }
 
+    /// Records that the positions of all shards but `shard_index` follow the override of `epoch`,
+    /// unless that is 0.
+    pub fn set_dependency_epoch(&mut self, shard_index: u32, epoch: u64) {
+        let indexes = self
+            .positions
+            .keys()
+            .filter(|&&index| index != shard_index && epoch > 0);
+        (self.layout_epochs).extend(indexes.map(|&index| (index, epoch)));
+    }
+
     /// Advances each position to that of `other`. Positions in different collections are
     /// unrelated, so a token with another `collection_uuid` replaces this one.
     pub fn merge(&mut self, other: &Self) {
@@ -62,6 +72,7 @@ impl SessionToken {
         }
         advance_positions(&mut self.positions, &other.positions);
         advance_positions(&mut self.override_epochs, &other.override_epochs);
+        advance_positions(&mut self.layout_epochs, &other.layout_epochs);
     }
 
     fn parse_text(text: &str) -> Option<Self> {
@@ -103,10 +114,14 @@ impl ReadRequest {
 
     /// Returns the epoch of the last override of a shard that the request's tokens have seen, or 0.
     pub fn get_token_override_epoch(&self, shard_index: u32) -> u64 {
-        let epochs = self.tokens.iter().map(|token| &token.override_epochs);
-        epochs
-            .filter_map(|epochs| epochs.get(&shard_index).copied())
-            .fold(0, u64::max)
+        let epochs = (self.tokens.iter()).flat_map(|token| token.override_epochs.get(&shard_index));
+        epochs.copied().fold(0, u64::max)
+    }
+
+    /// Like [`Self::get_token_override_epoch`], for the `layout_epochs`.
+    pub fn get_token_layout_epoch(&self, shard_index: u32) -> u64 {
+        let epochs = (self.tokens.iter()).flat_map(|token| token.layout_epochs.get(&shard_index));
+        epochs.copied().fold(0, u64::max)
     }
 }
 

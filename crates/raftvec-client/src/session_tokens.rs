@@ -31,6 +31,7 @@ fn copy_positions(token: &SessionToken) -> SessionToken {
         collection_uuid: token.collection_uuid.clone(),
         positions: token.positions.clone(),
         override_epochs: token.override_epochs.clone(),
+        layout_epochs: token.layout_epochs.clone(),
         other_tokens: Vec::new(),
     }
 }

@@ -351,6 +351,9 @@ impl<'a> Reader<'a> {
             let mut token = SessionToken::new(uuid, shard_index, position);
             let epoch = self.request.get_token_override_epoch(shard_index);
             token.set_override_epoch(shard_index, epoch);
+            if let epoch @ 1.. = self.request.get_token_layout_epoch(shard_index) {
+                token.layout_epochs.insert(shard_index, epoch);
+            }
             token
         });
         ReadRequest {

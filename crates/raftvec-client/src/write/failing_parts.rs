@@ -42,12 +42,18 @@ impl Writer<'_> {
         Ok(refusals.into_iter().position(|is_refused| is_refused))
     }
 
-    /// Returns the index of one of `parts` that replaces a vector and omits an active generation.
+    /// Returns the index of one of `parts` that replaces a vector and omits a generation which
+    /// it must carry.
     async fn find_part_with_incomplete_replacement(
         &self,
         parts: &[(u32, Operation)],
     ) -> Result<Option<usize>> {
-        let generations = fetch_description(self.route).await?.generations;
+        let mut generations = fetch_description(self.route).await?.generations;
+        if matches!(&parts[0].1, Operation::UpdateVectors(update) if !update.removes_omitted_vectors)
+        {
+            // A shard then also refuses the omission of an inactive generation that the item has.
+            (generations.iter_mut()).for_each(|status| status.active = true);
+        }
         let mut first_index = None;
         for (index, (shard_index, part)) in parts.iter().enumerate() {
             if let Operation::UpdateVectors(update) = part

@@ -85,6 +85,8 @@ impl Writer<'_> {
             return Ok(());
         }
         let mut route = self.route.with_all_shards();
+        // A shard accepts a fence under any alias, so its answer must not confirm this one.
+        route.alias = None;
         if !route.tenant.is_empty() {
             route.shard_indexes = vec![get_home_shard(
                 route.tenant,

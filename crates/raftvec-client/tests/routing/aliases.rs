@@ -43,6 +43,33 @@ async fn write_follows_a_switch_although_no_time_has_passed_on_the_router() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sequence_fence_does_not_confirm_an_outdated_alias() {
+    let cluster = MockCluster::new(2).script_writes(|call| match call.request.operation {
+        Some(write_request::Operation::FenceSequences(_)) => Ok(()),
+        _ => refuse_unconfirmed_alias(&call.route),
+    });
+    let (cluster, session) = open_alias(cluster);
+    session.count(None).await.unwrap();
+    cluster.topology.lock().version += 1;
+    (cluster.topology.lock().aliases).insert("live".into(), "other".into());
+    let write_id = WriteId {
+        client_id: vec![7; limits::CLIENT_ID_BYTES].into(),
+        sequence: 1,
+        lowest_outstanding_sequence: 1,
+        ..WriteId::default()
+    };
+    let ids = build_ids(0..20);
+    let response = session.write(
+        write_request::Operation::Delete(IdList { ids }),
+        Some(write_id),
+    );
+    assert_eq!(
+        response.await.unwrap().token.unwrap().collection_uuid,
+        "second"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_that_one_shard_accepts_during_a_switch_finishes_in_that_collection() {
     let cluster = MockCluster::new(2).script_writes(|call| match call.route.shard_index {
         0 => Ok(()),

@@ -217,6 +217,7 @@ fn add_override_epoch<T>(
     };
     if let Some(token) = token {
         token.set_override_epoch(shard.shard_index, shard.machine.shard.get_override_epoch());
+        token.set_dependency_epoch(shard.shard_index, shard.machine.shard.get_layout_epoch());
     }
     result
 }
@@ -228,7 +229,9 @@ fn select_consistency(shard: &ShardReplica, request: &ReadRequest) -> ReadConsis
     let knows_tenant = tenant.is_empty() || shard.machine.shard.has_tenant(tenant);
     // A replica that has missed an override may have reached the position in another history.
     let knows_override = request.get_token_override_epoch(shard.shard_index)
-        <= shard.machine.shard.get_override_epoch();
+        <= shard.machine.shard.get_override_epoch()
+        && request.get_token_layout_epoch(shard.shard_index)
+            <= shard.machine.shard.get_layout_epoch();
     match request.get_token_position(&shard.collection.uuid, shard.shard_index) {
         Some(index) if knows_tenant && knows_override => ReadConsistency::Session {
             index: if raftvec_mutation::is_enabled(Mutation::IgnoreSessionToken) {

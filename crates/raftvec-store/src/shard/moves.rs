@@ -44,6 +44,11 @@ impl Shard {
         self.published_view.load().last_override.epoch
     }
 
+    /// Returns the epoch of the last override of any shard of the collection that this one knows of.
+    pub fn get_layout_epoch(&self) -> u64 {
+        self.published_view.load().last_override.layout_epoch
+    }
+
     /// Returns whether the tenant is being compared or is quarantined after `force-rejoin`.
     pub fn is_fenced(&self, tenant_name: &str) -> bool {
         self.published_view.load().is_fenced(tenant_name)

@@ -121,6 +121,33 @@ async fn update_of_one_vector_removes_another_only_on_request() {
 }
 
 #[tokio::test]
+async fn update_that_would_remove_one_items_vector_applies_on_no_shard() {
+    let configuration = json!({"vectors": {"text": build_parameters()}, "shard_number": 3});
+    let api = Api::start_with_collection(configuration).await;
+    let dense = json!({"dense": build_parameters()});
+    api.call(&format!("PUT {C}/vectors/image"), dense).await;
+    let build_body = |text: [u32; 2]| {
+        let points = (0..30).map(|id| json!({"id": id, "vector": {"text": text}}));
+        json!({"points": Value::from_iter(points)})
+    };
+    let scroll = json!({"limit": 30, "with_vector": true});
+    for id in 0..6 {
+        let mut upsert = build_body([1, 0]);
+        upsert["points"][id]["vector"]["image"] = json!([1, 0]);
+        api.call(&format!("PUT {C}/points"), upsert).await;
+        let stored = api.call(&format!("POST {C}/points/scroll"), &scroll).await;
+        let reply = api
+            .send(&format!("PUT {C}/points/vectors"), build_body([0, 1]))
+            .await;
+        reply.assert_error(400, &["\"image\""]);
+        assert_eq!(
+            api.call(&format!("POST {C}/points/scroll"), &scroll).await,
+            stored
+        );
+    }
+}
+
+#[tokio::test]
 async fn backfill_replaces_a_vector_only_on_request() {
     let api = Api::start_with_collection(json!({"vectors": build_parameters()})).await;
     upsert_point(&api, json!([1, 0]), &json!({})).await;

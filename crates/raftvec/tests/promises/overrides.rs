@@ -81,10 +81,27 @@ async fn session_continues_with_greater_item_versions_after_an_override() {
     assert!(upsert_item(&fixture, 51).await > new_version);
 }
 
-/// The disks from before the override stand for a replica that is cut off during it.
 #[tokio::test]
 async fn replica_that_missed_an_override_refuses_a_later_token() {
-    let mut fixture = Fixture::start(build_spec(1)).await;
+    check_token_after_missed_override("").await;
+}
+
+#[tokio::test]
+async fn replica_that_missed_an_override_refuses_the_token_of_a_tenant_that_moved_later() {
+    check_token_after_missed_override("acme").await;
+}
+
+/// The disks from before the override stand for a replica that is cut off during it. A `tenant` with
+/// a name leaves its home shard after the override.
+async fn check_token_after_missed_override(tenant: &str) {
+    let shard_count = if tenant.is_empty() { 1 } else { 2 };
+    let home_shard = sharding::get_home_shard(tenant, shard_count);
+    let spec = CollectionSpec {
+        multi_tenant: !tenant.is_empty(),
+        ..build_spec(shard_count)
+    };
+    let mut fixture = Fixture::start(spec).await;
+    fixture.session = fixture.session.with_tenant(tenant);
     upsert_item(&fixture, 0).await;
     fixture.cluster.nodes[0].kill().unwrap();
     for revision in 1..50 {
@@ -96,11 +113,24 @@ async fn replica_that_missed_an_override_refuses_a_later_token() {
         node.kill().unwrap();
         old_disks.push(node.copy_disk().unwrap());
     }
-    override_from_first_node(&mut fixture, 1).await;
-    let writer = fixture.open_new_session();
+    override_from_first_node(&mut fixture, shard_count as usize).await;
+    let mover = fixture.open_new_session().with_tenant(tenant);
+    if !tenant.is_empty() {
+        let finish_move = || async {
+            let tenant_move = mover.move_tenant(vec![1 - home_shard]).await?;
+            ensure!(tenant_move.state() == TenantMoveState::Finished);
+            Ok(())
+        };
+        wait_until(TIMEOUT, finish_move).await.unwrap();
+    }
+    // Once its router knows the layout, a new session hears only from the tenant's new shard.
+    let client = fixture.cluster.connect().unwrap();
+    let open_session = || client.open_session(COLLECTION).with_tenant(tenant);
+    let (reader, writer) = (open_session(), open_session());
+    retry_until_ok(|| reader.count(None)).await;
     retry_until_ok(|| writer.delete(build_ids([0]))).await;
     let later_token = writer.get_token().unwrap();
-    assert!(later_token.positions[&0] < lost_token.positions[&0]);
+    assert!(later_token.positions[&home_shard] < lost_token.positions[&home_shard]);
 
     for (node, disk) in fixture.cluster.nodes.iter_mut().zip(&old_disks) {
         node.kill().unwrap();
@@ -115,7 +145,9 @@ async fn replica_that_missed_an_override_refuses_a_later_token() {
     let [earlier_reader, later_reader] = [lost_token, later_token].map(|token| {
         let session = client.open_session(COLLECTION).with_read_node(node_id);
         session.merge_token(&token);
-        session.with_max_staleness(Duration::from_hours(1))
+        session
+            .with_tenant(tenant)
+            .with_max_staleness(Duration::from_hours(1))
     });
     assert_eq!(retry_until_ok(|| earlier_reader.count(None)).await, 1);
     for node in &mut fixture.cluster.nodes[..2] {
