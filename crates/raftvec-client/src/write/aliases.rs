@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use raftvec_api::write_request::Operation;
-use raftvec_api::{Error, ErrorCode, FenceAliases, FetchResult, Result, Topology, WriteResponse};
+use raftvec_api::{Error, ErrorCode, FenceAliases, FetchResult, Result, Topology};
 use tokio::time::Instant;
 
 use crate::read::merge::merge_write_results;
@@ -71,11 +71,9 @@ pub(crate) async fn fence_aliases(
 }
 
 impl Writer<'_> {
-    /// Returns the result of an earlier attempt, if a former collection of the alias has one.
-    pub(crate) async fn fetch_former_result(
-        &self,
-        operation: &Operation,
-    ) -> Result<Option<WriteResponse>> {
+    /// Fails if a former collection of the alias has the result of an earlier attempt. Success would
+    /// acknowledge a write that the current collection lacks, and let a batch continue in that one.
+    pub(crate) async fn check_former_collections(&self, operation: &Operation) -> Result<()> {
         let Route {
             topology,
             tenant,
@@ -120,9 +118,16 @@ impl Writer<'_> {
                         collection.spec.name
                     )));
                 }
-                Ok(response) => return Ok(Some(response)),
+                Ok(response) => {
+                    let error = Error::failed_precondition(format!(
+                        "an earlier attempt with this Idempotency-Key or write id has applied to \
+                         the alias's former collection {:?}; use a new one to write to {:?} too",
+                        collection.spec.name, self.route.collection.spec.name
+                    ));
+                    return Err(error.add_token(&response.token.unwrap_or_default()));
+                }
             }
         }
-        Ok(None)
+        Ok(())
     }
 }

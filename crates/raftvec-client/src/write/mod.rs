@@ -69,10 +69,8 @@ pub(crate) struct Writer<'a> {
 impl Writer<'_> {
     /// Also returns whether the write had a part on every shard of a layout, under that layout's id.
     async fn write_without_fences(&self, operation: &Operation) -> Result<(WriteResponse, bool)> {
-        if (self.route.alias.as_ref()).is_some_and(|alias| !alias.former_collections.is_empty())
-            && let Some(response) = self.fetch_former_result(operation).boxed().await?
-        {
-            return Ok((response, false));
+        if (self.route.alias.as_ref()).is_some_and(|alias| !alias.former_collections.is_empty()) {
+            self.check_former_collections(operation).boxed().await?;
         }
         let response = match operation {
             Operation::DeclareTenant(declaration) => {

@@ -102,19 +102,58 @@ async fn keyed_retry_after_a_switch_does_not_apply_to_the_new_collection() {
         send_request(request.header("idempotency-key", key))
     };
     switch_alias(&api, "blue").await;
-    let first_result = send_upsert(1, "first").await.get_result();
+    send_upsert(1, "first").await.get_result();
     switch_alias(&api, "green").await;
     for node_index in [1, 2] {
-        assert_eq!(
-            send_upsert(node_index, "first").await.get_result(),
-            first_result
-        );
+        (send_upsert(node_index, "first").await).assert_error(409, &["former collection", "blue"]);
     }
     api.call("DELETE /collections/blue", "").await;
     (send_upsert(1, "first").await).assert_error(409, &["deleted collection", "blue"]);
     assert_eq!(count_points(&api, 0, "green").await, 0);
     send_upsert(1, "second").await.get_result();
     assert_eq!(count_points(&api, 0, "green").await, 10);
+}
+
+#[tokio::test]
+async fn keyed_retry_of_an_interrupted_batch_does_not_continue_in_the_new_collection() {
+    let api = Api::start().await;
+    for name in ["blue", "green"] {
+        create_collection(&api, name).await;
+    }
+    let body = json!({"points": build_points(5..6)});
+    api.call("PUT /collections/green/points", body).await;
+    // The edit fails in `blue`, which lacks its item, so the last operation has no result there.
+    let send_batch = || {
+        let body = json!({"operations": [
+            {"delete": {"points": [1]}},
+            {"set_payload": {"points": [5], "payload": {"a": 1}}},
+            {"upsert": {"points": build_points(2..3)}},
+        ]});
+        let request = api.build_request(1, "POST /collections/live/points/batch", body);
+        send_request(request.header("idempotency-key", "1"))
+    };
+    switch_alias(&api, "blue").await;
+    send_batch().await.assert_error(504, &["operations[1]"]);
+    switch_alias(&api, "green").await;
+    (send_batch().await).assert_error(409, &["operations[0]", "former collection"]);
+    assert_eq!(count_points(&api, 0, "green").await, 1);
+}
+
+#[tokio::test]
+async fn refill_under_an_earlier_key_is_refused_after_an_alias_has_become_a_collection() {
+    let api = Api::start().await;
+    create_collection(&api, "blue").await;
+    switch_alias(&api, "blue").await;
+    let send_upsert = || {
+        let body = json!({"points": build_points(0..10)});
+        let request = api.build_request(1, "PUT /collections/live/points", body);
+        send_request(request.header("idempotency-key", "1"))
+    };
+    send_upsert().await.get_result();
+    let actions = json!({"actions": [{"delete_alias": {"alias_name": "live"}}]});
+    api.call("POST /collections/aliases", actions).await;
+    create_collection(&api, "live").await;
+    (send_upsert().await).assert_error(409, &["former collection", "blue"]);
 }
 
 #[tokio::test]
