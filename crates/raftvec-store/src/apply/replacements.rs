@@ -4,6 +4,7 @@
 //! order, and never wait for one. They remember the recent ones, and apply a late one as if it had
 //! preceded those with greater tickets.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use crate::write_plan::ROW_COST;
 /// A record stays for at least this many log entries, unless it expires with the write ids.
 const RETAINED_ENTRY_COUNT: u64 = 32_768;
 const MAX_FILTER_BYTES: usize = 1_024;
+const MAX_RECORDED_ID_COUNT: usize = 128;
 /// Bounds the tests of a late replacement, in the unit of [`ROW_COST`].
 const MAX_REORDERING_COST: usize = 256 << 20;
 
@@ -55,6 +57,22 @@ pub(crate) struct AppliedReplacement {
     /// The greatest of the tenant's lower tickets whose records were dropped, or 0.
     #[prost(uint64, tag = "7")]
     dropped_ticket: u64,
+    /// The [`IdHash`] of each of its first items, even if skipped or deleted since. Empty after a purge.
+    #[prost(bytes = "bytes", tag = "8")]
+    id_hashes: Bytes,
+}
+
+impl AppliedReplacement {
+    fn get_layout(&self) -> (u64, u64) {
+        (self.layout_version, self.layout_epoch)
+    }
+}
+
+type IdHash = [u8; 8];
+
+fn hash_id(item: &Item) -> IdHash {
+    let encoded_id = item.id.as_ref().map(Message::encode_to_vec);
+    xxh3_64(&encoded_id.unwrap_or_default()).to_le_bytes()
 }
 
 /// The replacements that follow one in the tenant's order, and have applied before it.
@@ -63,13 +81,43 @@ struct LaterReplacements {
     item_versions: BTreeSet<u64>,
     /// By the hash of the filter.
     predicates: BTreeMap<u64, Predicate>,
+    id_hashes: Vec<Bytes>,
+    /// The tenant, the ticket and the layout of the replacement that they follow.
+    tenant: Arc<str>,
+    ticket: u64,
+    layout: (u64, u64),
+    /// Those of the replacements with lower tickets that have applied after the first of them.
+    earlier_item_versions: OnceCell<BTreeSet<u64>>,
 }
 
 impl LaterReplacements {
-    /// Returns whether `item` was written by the first of them, or afterwards.
+    /// Returns whether `item` was written by the first of them, or afterwards without a lower ticket.
     fn is_recent(&self, view: &View, item: Location) -> bool {
-        (self.item_versions.first())
-            .is_some_and(|version| *version <= view.items.get_record(item).version)
+        let version = view.items.get_record(item).version;
+        let Some(&first_version) = (self.item_versions.first()).filter(|first| **first <= version)
+        else {
+            return false;
+        };
+        let list_earlier_versions = || {
+            let keys = (self.tenant.clone(), 0)..(self.tenant.clone(), self.ticket);
+            (view.applied_replacements.range(keys))
+                .filter(|(_, record)| record.get_layout() == self.layout)
+                .map(|(_, record)| record.item_version)
+                .filter(|version| *version > first_version)
+                .collect()
+        };
+        self.item_versions.contains(&version)
+            || !(self
+                .earlier_item_versions
+                .get_or_init(list_earlier_versions))
+            .contains(&version)
+    }
+
+    /// Returns the hashes of those of `items` that one of them would have overwritten.
+    fn find_overwritten_ids(&self, items: &[Item]) -> BTreeSet<IdHash> {
+        let own_hashes = BTreeSet::from_iter(items.iter().map(hash_id));
+        let hashes = self.id_hashes.iter().flat_map(|bytes| bytes.as_chunks().0);
+        (hashes.copied().filter(|hash| own_hashes.contains(hash))).collect()
     }
 
     /// Returns whether one of them has written `item`, or would have deleted it had it been older.
@@ -155,7 +203,8 @@ impl ItemWriter<'_> {
             0 => self.get_new_version(),
             _ => ticket,
         });
-        let record = ticket.map(|ticket| (ticket, self.create_record(target, filter)));
+        let record =
+            ticket.map(|ticket| (ticket, self.create_record(target, filter, &upsert.items)));
         let mut kept_items = None;
         if let Some((ticket, record)) = &record {
             let later = (self.view).find_later_replacements(target, filter, *ticket, record)?;
@@ -174,8 +223,14 @@ impl ItemWriter<'_> {
         Ok(replaced_items.collect())
     }
 
-    fn create_record(&self, target: &Target, filter: &Filter) -> AppliedReplacement {
+    fn create_record(
+        &self,
+        target: &Target,
+        filter: &Filter,
+        items: &[Item],
+    ) -> AppliedReplacement {
         let encoded_filter = filter.encode_to_vec();
+        let id_hashes = items.iter().take(MAX_RECORDED_ID_COUNT).map(hash_id);
         AppliedReplacement {
             log_index: self.view.applied_index,
             item_version: self.get_new_version(),
@@ -185,6 +240,7 @@ impl ItemWriter<'_> {
             encoded_filter: (encoded_filter.len() <= MAX_FILTER_BYTES)
                 .then(|| encoded_filter.into()),
             dropped_ticket: 0,
+            id_hashes: Vec::from_iter(id_hashes).concat().into(),
         }
     }
 
@@ -198,12 +254,14 @@ impl ItemWriter<'_> {
         let view = &*self.view;
         later.check_cost(view, items, matches)?;
         matches.retain(|&item| !later.protects_item(view, item));
+        let overwritten_ids = later.find_overwritten_ids(items);
         let (mut kept_items, mut visited_ids) = (Vec::new(), BTreeSet::new());
         // If an id repeats, its last item wins.
         for item in items.iter().rev() {
             let id = self.check_item(item, &mut vec![None; view.generations.len()])?;
             let stored = self.find_item(id);
             if !visited_ids.insert(&item.id)
+                || overwritten_ids.contains(&hash_id(item))
                 || stored.is_some_and(|stored| later.protects_item(view, stored))
             {
                 continue;
@@ -232,19 +290,23 @@ impl View {
         let tenant = Arc::<str>::from(target.tenant.as_str());
         let keys = (
             Excluded((tenant.clone(), ticket)),
-            Included((tenant, u64::MAX)),
+            Included((tenant.clone(), u64::MAX)),
         );
-        let mut later = LaterReplacements::default();
+        let mut later = LaterReplacements {
+            tenant,
+            ticket,
+            layout: record.get_layout(),
+            ..LaterReplacements::default()
+        };
         for (_, other) in self.applied_replacements.range(keys) {
-            if (other.layout_version, other.layout_epoch)
-                != (record.layout_version, record.layout_epoch)
-            {
+            if other.get_layout() != later.layout {
                 continue;
             }
             if other.dropped_ticket > ticket {
                 return Err(create_overtaken_error());
             }
             later.item_versions.insert(other.item_version);
+            later.id_hashes.push(other.id_hashes.clone());
             if later.predicates.contains_key(&other.filter_hash) {
                 continue;
             }
@@ -291,11 +353,12 @@ impl View {
         }
     }
 
-    /// Must follow the start of a purge, because a filter may have values of deleted items.
+    /// Must follow the start of a purge, because a filter or a hash may reveal deleted items.
     pub(crate) fn erase_replacement_filters(&mut self) {
         for (key, record) in &self.applied_replacements.clone() {
-            if record.encoded_filter.is_some() {
-                self.applied_replacements[key].encoded_filter = None;
+            if record.encoded_filter.is_some() || !record.id_hashes.is_empty() {
+                let record = &mut self.applied_replacements[key];
+                (record.encoded_filter, record.id_hashes) = (None, Bytes::new());
             }
         }
     }

@@ -37,6 +37,16 @@ fn list_payloads(replica: &Replica) -> Vec<(u64, bytes::Bytes)> {
 
 #[test]
 fn every_order_of_arrival_leaves_the_items_of_the_order_of_tickets() {
+    check_random_orders(|article, index| 10 * article + index);
+}
+
+#[test]
+fn order_of_arrival_does_not_matter_when_ids_move_between_articles() {
+    check_random_orders(|_, index| 10 * index);
+}
+
+/// `get_id` maps an article and the index of a passage to an id.
+fn check_random_orders(get_id: fn(u64, u64) -> u64) {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
     for _ in 0..100 {
         // The filters overlap in part, and the revisions of an article share some ids.
@@ -45,7 +55,7 @@ fn every_order_of_arrival_leaves_the_items_of_the_order_of_tickets() {
             let articles = [first_article, first_article + rng.random_range(0..2)];
             let items = Vec::from_iter((0..rng.random_range(0..4)).map(|_| {
                 let article = rng.random_range(articles[0]..=articles[1]);
-                build_passage(10 * article + rng.random_range(0..4), article, ticket)
+                build_passage(get_id(article, rng.random_range(0..4)), article, ticket)
             }));
             build_replacement(articles, items, ticket)
         }));
