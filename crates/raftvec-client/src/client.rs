@@ -173,6 +173,10 @@ impl Client {
             }
             .write(operation)
             .await
+            .map_err(|error| match &route.alias {
+                Some(alias) => alias.explain_write_error(error),
+                None => error,
+            })
             .map_err(|error| error.add_token(&route.described_token.lock()))
         })
         .await

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use raftvec_api::{AliasRoute, Result};
+use raftvec_api::{AliasRoute, Error, ErrorCode, Result};
 
 use crate::routing::CollectionState;
 
@@ -33,6 +33,18 @@ impl AliasCheck {
         {
             self.is_confirmed.store(true, Relaxed);
         }
+    }
+
+    /// A leader that lacks a deleted collection's write ids refuses like one without a majority.
+    pub fn explain_write_error(&self, mut error: Error) -> Error {
+        if error.code() == ErrorCode::Unavailable && !self.deleted_collections.is_empty() {
+            error.message += &format!(
+                "; a write with an Idempotency-Key or write id also needs the nodes of the alias's \
+                 deleted collections {:?}: bring them back, or stop and remove them",
+                self.deleted_collections
+            );
+        }
+        error
     }
 
     pub fn build_route(&self) -> Box<AliasRoute> {

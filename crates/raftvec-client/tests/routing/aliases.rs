@@ -106,3 +106,25 @@ async fn alias_needs_no_catalog() {
         tokio::time::sleep(Duration::from_mins(1)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unavailable_keyed_write_names_the_deleted_former_collection() {
+    let cluster = MockCluster::new(1).script_writes(|_| Err(Error::unavailable("no write ids")));
+    let former = FormerCollection {
+        name: "blue".into(),
+        uuid: "deleted".into(),
+        topology_version: 1,
+    };
+    let history = AliasHistory {
+        collections: vec![former],
+    };
+    (cluster.topology.lock().alias_histories).insert("live".into(), history);
+    let (_, session) = open_alias(cluster);
+    let operation = write_request::Operation::Delete(IdList {
+        ids: build_ids([1]),
+    });
+    let write = session.write(operation, Some(crate::mock::build_write_id()));
+    let error = write.await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Unavailable);
+    assert!(error.message.contains("\"blue\""), "{error}");
+}
