@@ -65,7 +65,14 @@ impl Writer<'_> {
                 {
                     return result.map(|response| (response, false));
                 }
-                writer.write_in_layout(operation).await
+                match operation {
+                    Operation::DeleteTenant(deletion)
+                        if route.shard_indexes.len() > 1 && self.has_cluster_version_5() =>
+                    {
+                        Box::pin(writer.write_split_deletion(deletion)).await
+                    }
+                    _ => writer.write_in_layout(operation).await,
+                }
             };
             let mut results = match results {
                 Ok(results) => results,
@@ -78,16 +85,19 @@ impl Writer<'_> {
             // A repetition finishes a deletion that some shards have applied already.
             if matches!(operation, Operation::DeleteTenant(_)) && !results.iter().all(is_not_found)
             {
-                for result in results.iter_mut().filter(|result| is_not_found(result)) {
-                    let token = result
-                        .1
-                        .as_ref()
-                        .err()
-                        .and_then(|error| error.token.as_deref());
-                    result.1 = Ok(WriteResponse {
-                        token: token.cloned(),
-                        ..WriteResponse::default()
-                    });
+                // A tenant with a mark moves only after its deletion has been finished on all shards.
+                let has_marked_tenant = (results.iter().flat_map(|(_, result)| result))
+                    .any(|response| response.deleted_incarnation.is_some());
+                for (_, result) in &mut results {
+                    if let Err(error) = result
+                        && (error.code() == ErrorCode::NotFound
+                            || has_marked_tenant && learn_layout(&route, error).is_ok())
+                    {
+                        *result = Ok(WriteResponse {
+                            token: error.token.as_deref().cloned(),
+                            ..WriteResponse::default()
+                        });
+                    }
                 }
             }
             let mut is_refused_as_stale = false;

@@ -281,7 +281,11 @@ impl State {
                 _ => self.view.get_item_version(tenant_name),
             };
             let response = (self.view).create_write_response(tenant_name, Scope::Items, version);
-            let response = self.complete_response(response, &write.action, write.finished_count);
+            let mut response =
+                self.complete_response(response, &write.action, write.finished_count);
+            if write.deletes_tenant() && self.view.get_tenant(tenant_name).extension.is_deleted {
+                response.deleted_incarnation = self.view.find_incarnation(tenant_name);
+            }
             self.deduplication
                 .replace_result(client_id, *sequence, encode_result(Ok(response)));
         }

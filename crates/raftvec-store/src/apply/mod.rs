@@ -312,6 +312,12 @@ impl State {
         let mut response =
             self.view
                 .create_write_response(tenant, scope, self.view.get_item_version(tenant));
+        if let Operation::DeleteTenant(deletion) = operation
+            && deletion.remainder.is_none()
+            && (self.view.has_explicit_tenants || self.view.prevents_revival(deletion))
+        {
+            response.deleted_incarnation = self.view.find_incarnation(tenant);
+        }
         if let Some(plan) = plan.filter(|plan| plan.is_bulk || plan.refusal.is_some()) {
             return self.start_bulk_write(tenant, request, plan, response);
         }

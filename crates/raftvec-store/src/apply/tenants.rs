@@ -67,6 +67,12 @@ impl View {
         Ok(())
     }
 
+    /// Returns `None` before cluster version 5.
+    pub(super) fn find_incarnation(&self, name: &str) -> Option<u32> {
+        (self.format_version >= raftvec_api::CLUSTER_VERSION_5)
+            .then(|| self.get_tenant(name).extension.incarnation)
+    }
+
     /// Returns whether `operation` finishes the deletion of an earlier incarnation of the tenant.
     pub(super) fn is_deletion_outdated(&self, name: &str, operation: &Operation) -> bool {
         matches!(operation, Operation::DeleteTenant(DeleteTenant { max_incarnation: Some(limit), .. })

@@ -158,6 +158,23 @@ fn tenant_whose_reads_fail_during_its_deletion_is_not_described() {
     assert_eq!((description.item_count, counts.sum::<u64>()), (10, 10));
 }
 
+#[test]
+fn result_of_a_large_deletion_has_the_incarnation_before_and_after_its_steps() {
+    let mut replica = create_replica(34_000);
+    let deletion = Write::DeleteTenant(DeleteTenant {
+        prevents_revival: true,
+        ..DeleteTenant::default()
+    });
+    let request = replica.create_request(deletion, create_write_id());
+    let plan = replica.plan_write(&request, None);
+    assert!(plan.is_bulk);
+    for _ in 0..2 {
+        let response = replica.apply_plan(&request, &plan).unwrap();
+        assert_eq!(response.deleted_incarnation, Some(0));
+        while replica.continue_bulk_write(TENANT) {}
+    }
+}
+
 fn replace_matches(filter: Filter, items: impl IntoIterator<Item = Item>) -> Write {
     Write::ConditionalUpsert(ConditionalUpsert {
         items: Vec::from_iter(items),

@@ -3,14 +3,16 @@
 //! One shard's mark makes the tenant deleted for all readers, so its other shards must lose their
 //! items. A creation that has reached only some shards leaves the same marks, but those shards have a
 //! greater incarnation, and keep the items that were written since.
+//!
+//! Once it is finished, the parts that the deletion itself has yet to apply must change nothing.
 
 use raftvec_api::write_request::Operation;
-use raftvec_api::{CreateTenant, DeleteTenant, Describe, ErrorCode, Result};
+use raftvec_api::{CreateTenant, DeleteTenant, Describe, Error, ErrorCode, Result};
 
 use crate::read::{describe_all_tenants, describe_each_shard};
 use crate::routing::Route;
 use crate::transport::connector::convert_to_refusal;
-use crate::write::Writer;
+use crate::write::{PartResults, Writer};
 
 /// Returns the incarnation that a creation gives the tenant.
 async fn finish_deletion(route: &Route<'_>) -> Result<u32> {
@@ -55,6 +57,43 @@ async fn finish_deletion(route: &Route<'_>) -> Result<u32> {
 }
 
 impl Writer<'_> {
+    /// Sends `deletion` to one shard at a time until it applies, and then limits the other parts to
+    /// the incarnation that it has deleted. A retry gets the same limit from the recorded results.
+    pub(crate) async fn write_split_deletion(
+        &self,
+        deletion: &DeleteTenant,
+    ) -> Result<PartResults> {
+        let mut parts = (self.route).broadcast(&Operation::DeleteTenant(deletion.clone()));
+        let mut results = PartResults::new();
+        while !parts.is_empty() {
+            let (shard_index, result) = self.write_parts(&[parts.remove(0)]).await.remove(0);
+            match result {
+                Ok(response) => {
+                    let limited_deletion = Operation::DeleteTenant(DeleteTenant {
+                        max_incarnation: response.deleted_incarnation,
+                        ..deletion.clone()
+                    });
+                    for (_, part) in &mut parts {
+                        part.clone_from(&limited_deletion);
+                    }
+                    results.push((shard_index, Ok(response)));
+                    results.extend(self.write_parts(&parts).await);
+                    break;
+                }
+                Err(error) if error.code() == ErrorCode::NotFound => {
+                    results.push((shard_index, Err(error)));
+                }
+                Err(error) => {
+                    return Err(Error {
+                        unfinished_shard_indexes: self.route.shard_indexes.clone(),
+                        ..error
+                    });
+                }
+            }
+        }
+        Ok(results)
+    }
+
     /// Returns the creation to send to each shard of a split tenant.
     pub(crate) async fn prepare_creation(&self) -> Result<Operation> {
         Ok(Operation::CreateTenant(CreateTenant {

@@ -1,5 +1,7 @@
 //! Writes that reach only some of their shards, and what later writes make of them.
 
+use raftvec_client::NodeConnector;
+
 use super::*;
 
 struct SplitTenant {
@@ -110,7 +112,14 @@ async fn partly_deleted_tenant_is_empty_once_its_marks_are_cleared() {
         tenant.set_policy(is_explicit).await;
         for _ in 0..2 {
             let shard_index = tenant.shard_indexes[index];
-            (tenant.interrupt_write(&tenant.session, shard_index, build_deletion(), None)).await;
+            if index == 0 {
+                // A router leaves this state only before cluster version 5.
+                let shards = tenant.network.shards.0.lock();
+                (shards.write(tenant.shard_indexes[1], TENANT, build_deletion())).unwrap();
+            } else {
+                (tenant.interrupt_write(&tenant.session, shard_index, build_deletion(), None))
+                    .await;
+            }
             if is_explicit {
                 tenant.set_policy(false).await;
                 tenant.set_policy(true).await;
@@ -121,6 +130,53 @@ async fn partly_deleted_tenant_is_empty_once_its_marks_are_cleared() {
             tenant.write(build_upsert(0..20), None).await.unwrap();
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_a_deletion_that_a_creation_has_finished_deletes_nothing() {
+    for (is_explicit, is_moved) in [(false, false), (false, true), (true, false), (true, true)] {
+        let tenant = SplitTenant::create().await;
+        tenant.set_policy(is_explicit).await;
+        let deletion = Operation::DeleteTenant(DeleteTenant {
+            prevents_revival: !is_explicit,
+            ..DeleteTenant::default()
+        });
+        for client in 1..3 {
+            let ([first, second], id) = (tenant.shard_indexes, build_write_id(client, 0));
+            (tenant.interrupt_write(&tenant.session, second, deletion.clone(), id.clone())).await;
+            tenant.session.create_tenant().await.unwrap();
+            tenant.write(build_upsert(20..40), None).await.unwrap();
+            if is_moved && client == 2 {
+                tenant.network.shards.move_tenant(&[second]).await;
+                tenant.network.shards.move_tenant(&[first, second]).await;
+            }
+            let result = tenant.write(deletion.clone(), id).await;
+            tenant.session.create_tenant().await.unwrap();
+            assert_eq!(tenant.list_ids().await, Vec::from_iter(20..40));
+            result.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_part_of_a_deletion_that_a_creation_has_finished_deletes_nothing() {
+    let tenant = SplitTenant::create().await;
+    let (shard_index, id) = (tenant.shard_indexes[1], build_write_id(1, 0));
+    (tenant.interrupt_write(&tenant.session, shard_index, build_deletion(), id)).await;
+    tenant.session.create_tenant().await.unwrap();
+    tenant.write(build_upsert(20..40), None).await.unwrap();
+    let part = tenant.network.last_refused_write.lock().take().unwrap();
+    tenant.network.write(&Node::default(), part).await.unwrap();
+    assert_eq!(tenant.list_ids().await, Vec::from_iter(20..40));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_finishes_a_partial_deletion() {
+    let tenant = SplitTenant::create().await;
+    let (shard_index, id) = (tenant.shard_indexes[1], build_write_id(1, 0));
+    (tenant.interrupt_write(&tenant.session, shard_index, build_deletion(), id.clone())).await;
+    let response = tenant.write(build_deletion(), id).await.unwrap();
+    assert_eq!(response.affected_count, 20);
 }
 
 #[tokio::test(start_paused = true)]

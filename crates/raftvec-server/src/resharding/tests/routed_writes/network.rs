@@ -13,6 +13,7 @@ pub struct TestNetwork {
     pub shards: TestShards,
     /// This shard refuses the routers' writes.
     pub unwritable_shard_index: Mutex<Option<u32>>,
+    pub last_refused_write: Mutex<Option<WriteRequest>>,
     call_lock: tokio::sync::Mutex<()>,
 }
 
@@ -21,6 +22,7 @@ impl TestNetwork {
         Self {
             shards: TestShards::new(),
             unwritable_shard_index: Mutex::default(),
+            last_refused_write: Mutex::default(),
             call_lock: tokio::sync::Mutex::default(),
         }
     }
@@ -70,6 +72,7 @@ impl NodeConnector for TestNetwork {
     async fn write(&self, _: &Node, request: WriteRequest) -> Result<WriteResponse> {
         let shard_index = get_shard_index(request.target.as_ref());
         if *self.unwritable_shard_index.lock() == Some(shard_index) {
+            *self.last_refused_write.lock() = Some(request);
             return Err(Error::unavailable("the shard has no majority"));
         }
         let command = ShardCommand {
