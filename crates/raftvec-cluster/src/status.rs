@@ -88,7 +88,7 @@ impl<S: ShardMachine> Member<S> {
                     > memory.growth_limit_bytes / 100 * LOW_MEMORY_PERCENT,
                 lacks_join_address: self.context.lacks_join_address(),
                 may_lack_join_address: self.context.may_lack_join_address(),
-                has_older_router: self.context.has_older_router(),
+                may_have_older_router: self.context.may_have_older_router(),
                 available_replica_count: Some(count_available_replicas(&memory)),
                 replicas: extensions,
             },

@@ -142,7 +142,11 @@ impl Reader<'_> {
                 read.view_pin = Some(views.build_pin(Some(position)));
                 read.preferred_node_id = Some(node_id);
                 let answer = self.call_replicas(read, operation).await?;
-                if answer.0.view_position != Some(position) {
+                // A hedge may have reached a node of release 0.4.0, which answers without a view.
+                let ignores_pin = answer.0.view_position.is_none()
+                    && answer.0.result.is_some()
+                    && self.route.topology.get_cluster_version() < raftvec_api::CLUSTER_VERSION_5;
+                if answer.0.view_position != Some(position) && !ignores_pin {
                     return Err(views.report_loss(format!(
                         "shard {} no longer has the view at position {position}",
                         read.shard_index

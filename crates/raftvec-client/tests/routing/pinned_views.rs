@@ -99,6 +99,19 @@ async fn nodes_that_pin_no_view_still_answer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn later_answer_without_a_view_counts_only_during_an_upgrade() {
+    for cluster_version in [CLUSTER_VERSION_4, CLUSTER_VERSION_5] {
+        let mut cluster = create_cluster();
+        cluster.topology.lock().cluster_version = cluster_version;
+        cluster.get_view_position = |call| (call.index == 0).then_some(LOG_INDEX);
+        let (_, session) = pin_views(&cluster.open_session().1, ViewScope::default());
+        read_item(&session, "acme").await.unwrap();
+        let result = read_item(&session, "acme").await;
+        assert_eq!(result.is_ok(), cluster_version == CLUSTER_VERSION_4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn reads_of_a_request_have_one_admission_rank() {
     let (cluster, session) = create_cluster().open_session();
     let session = session.with_shared_admission_rank();

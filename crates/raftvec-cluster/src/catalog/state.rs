@@ -138,11 +138,20 @@ impl CatalogState {
     }
 
     /// Returns the state from which the catalog continues after an operator override. It
-    /// supersedes every version that the override may lose, and reuses none of their ids. Each
+    /// supersedes every version that the override may lose, and reuses none of their ids or
+    /// demotion epochs. Each
     /// epoch has its own range of ids, because the lost versions may include another override.
     pub fn skip_lost_versions(&self, override_epoch: u64) -> Self {
         let first_number = override_epoch * OVERRIDE_GAP;
+        let mut extension = self.extension.clone();
+        // A revocation could otherwise reach the epoch of a lost demotion, and make that valid again.
+        let skip_epochs = |group: &Group| {
+            let epoch = self.get_demotion_epoch(group.id) + OVERRIDE_GAP;
+            (group.id, first_number.max(epoch))
+        };
+        extension.demotion_epochs = self.list_shard_groups().map(skip_epochs).collect();
         Self {
+            extension,
             version: first_number,
             next_node_id: first_number.max(self.next_node_id + OVERRIDE_GAP),
             next_group_id: first_number.max(self.next_group_id + OVERRIDE_GAP),

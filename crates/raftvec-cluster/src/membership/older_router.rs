@@ -43,7 +43,14 @@ impl NodeContext {
         Ok(())
     }
 
-    pub fn has_older_router(&self) -> bool {
+    /// A process that has just started does not know of the requests to its predecessor.
+    pub fn may_have_older_router(&self) -> bool {
+        self.has_older_router()
+            || self.cluster_version.get() < CLUSTER_VERSION_5
+                && self.started_at.elapsed() < ACTIVITY_TIMEOUT
+    }
+
+    fn has_older_router(&self) -> bool {
         let request_time = *self.older_router_request_time.lock();
         request_time.is_some_and(|time| time.elapsed() < ACTIVITY_TIMEOUT)
     }

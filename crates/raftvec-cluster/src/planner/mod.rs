@@ -159,14 +159,16 @@ impl Planner<'_> {
 
     /// An unreachable node may return with an older release, so it prevents the change. One of several
     /// nodes that may lack a join address limits it to version 3, because that node would exit at 4.
-    /// An active router of an earlier release limits it to version 4.
+    /// An active router of an earlier release keeps version 4.
     fn plan_version_raise(self) -> Option<Command> {
         let node_ids: Vec<NodeId> = self.state.nodes.keys().copied().collect();
         let get_version = |&node_id| {
             let report = &self.observations.get_report(node_id)?.extension;
             let limit = if report.may_lack_join_address && node_ids.len() > 1 {
                 raftvec_api::CLUSTER_VERSION_3
-            } else if report.has_older_router {
+            } else if report.may_have_older_router
+                && self.state.extension.cluster_version == raftvec_api::CLUSTER_VERSION_4
+            {
                 raftvec_api::CLUSTER_VERSION_4
             } else {
                 u32::MAX

@@ -72,9 +72,9 @@ pub(crate) struct ReportExtension {
     /// See [`crate::ClusterConfig::keeps_payloads_on_disk`].
     #[prost(bool, tag = "90")]
     pub keeps_payloads_on_disk: bool,
-    /// Whether a proxy, command or Rust client that cluster version 5 refuses is using the node.
+    /// Whether a proxy, command or Rust client that cluster version 5 refuses may be using the node.
     #[prost(bool, tag = "40")]
-    pub has_older_router: bool,
+    pub may_have_older_router: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

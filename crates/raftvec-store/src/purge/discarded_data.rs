@@ -43,10 +43,15 @@ impl View {
         if self.format_version < CLUSTER_VERSION_5 || self.has_stored_data(request, earlier_rows) {
             return;
         }
-        self.purge.started_deletion_count = OUTDATED_DELETION_COUNT;
+        self.schedule_purge();
         if self.may_be_deleted(get_tenant(&request.target), result) {
             self.request_purge();
         }
+    }
+
+    /// Makes the leader start the interval until the next sweep, as a deletion does.
+    pub(super) fn schedule_purge(&mut self) {
+        self.purge.started_deletion_count = OUTDATED_DELETION_COUNT;
     }
 
     /// Returns whether a write with `result` may have the data of a deleted tenant.
@@ -54,9 +59,15 @@ impl View {
         let tenant = self.get_tenant(tenant);
         match ShardCommandResult::decode(result).map(|result| result.kind) {
             // A new tenant is empty too, and a client may repeat an invalid write without end.
-            Ok(Some(shard_command_result::Kind::Refused(error))) => {
-                tenant.item_count == 0 && error.code() == ErrorCode::NotFound
-            }
+            Ok(Some(shard_command_result::Kind::Refused(error))) => match error.code() {
+                _ if tenant.extension.is_deleted => true,
+                ErrorCode::NotFound => tenant.item_count == 0,
+                // The retry of a write from before the tenant was created again.
+                ErrorCode::FailedPrecondition => {
+                    tenant.extension.recreation_index > 0 && !error.is_recorded
+                }
+                _ => false,
+            },
             Ok(Some(shard_command_result::Kind::Applied(response))) => {
                 let positions = response.token.unwrap_or_default().positions;
                 let precedes_erasure = |index: &u64| {

@@ -1,7 +1,9 @@
 //! The requests for a purge that follow from an entry, and its effects outside the segments.
 
 use raftvec_api::write_request::Operation;
-use raftvec_api::{CLUSTER_VERSION_1, CLUSTER_VERSION_3, IdList, TenantLayout, WriteRequest};
+use raftvec_api::{
+    CLUSTER_VERSION_1, CLUSTER_VERSION_3, CLUSTER_VERSION_5, IdList, TenantLayout, WriteRequest,
+};
 use raftvec_resharding::Access;
 
 use super::refusals::redact_item_id;
@@ -21,6 +23,13 @@ impl State {
         }
         if previous_version < CLUSTER_VERSION_3 {
             view.request_upgrade_purge(previous_version);
+        }
+        // Earlier versions left the data of retries in the log, and deleted vectors in centers.
+        if previous_version < CLUSTER_VERSION_5
+            && view.format_version >= CLUSTER_VERSION_5
+            && view.count_deletions() > 0
+        {
+            view.schedule_purge();
         }
         if entry
             .and_then(DecodedEntry::get_write)

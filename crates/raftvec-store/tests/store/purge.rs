@@ -311,6 +311,41 @@ fn version_3_requests_a_purge_of_earlier_deletions() {
 }
 
 #[test]
+fn version_5_schedules_a_purge_after_earlier_deletions() {
+    let mut replica = Replica::new(&["a"]);
+    replica.format_version = CLUSTER_VERSION_4;
+    replica.write(upsert_ids(0..10, &["a"]));
+    replica.write(Write::DeleteTenant(DeleteTenant::default()));
+    let step = shard_command::Kind::AdvancePurgeAtTimeS(1_000);
+    let step = encode_versioned_command(CLUSTER_VERSION_4, step);
+    replica.apply_command(step).unwrap();
+    assert!(replica.shard.plan_purge_schedule(2_000).is_none());
+    adopt_newest_version(&mut replica);
+    assert!(replica.shard.plan_purge_schedule(2_000).is_some());
+    assert_eq!(replica.shard.get_purge_target_time_s(2_000), 1_000);
+}
+
+#[test]
+fn refused_retry_from_before_a_tenants_recreation_requests_another_purge() {
+    let mut replica = Replica::new(&["a", "b"]);
+    let mut write_id = create_write_id().unwrap();
+    write_id.unscoped_client_ids = vec![write_id.client_id.clone()];
+    let upsert = upsert_deleted_text(0..2);
+    (replica.try_write_with_id(upsert.clone(), Some(write_id.clone()))).unwrap();
+    replica.write(Write::DeleteTenant(DeleteTenant {
+        prevents_revival: true,
+        ..DeleteTenant::default()
+    }));
+    while apply_step(&mut replica, 1_000) {}
+    replica.write(Write::CreateTenant(CreateTenant::default()));
+    replica.write(upsert_ids(5..6, &["a", "b"]));
+    let result = replica.try_write_with_id(upsert, Some(write_id));
+    assert_eq!(result.unwrap_err().code(), ErrorCode::FailedPrecondition);
+    let shard = &replica.shard;
+    assert_eq!(shard.get_purge_target_index(), shard.get_applied_index());
+}
+
+#[test]
 fn request_of_version_1_that_deleted_nothing_does_not_stay_pending() {
     let mut replica = Replica::new(&["a"]);
     replica.format_version = CLUSTER_VERSION_1;

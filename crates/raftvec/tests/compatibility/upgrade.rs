@@ -23,8 +23,10 @@ use crate::writer::{GRAPH_ARGUMENT, GRAPH_TENANT, build_spec, check_indexed, loa
 use crate::{BINARY, COLLECTION, TIMEOUT, check_recall, open_session};
 
 const PROXY_PORT_OFFSET: u16 = 100;
-/// Without a proxy of the previous release, the version rises within this time.
+/// Unless something holds it, the version rises within this time.
 const HOLD_TIME: Duration = Duration::from_secs(5);
+/// A node holds the version for this long after its start.
+const START_HOLD_TIME: Duration = Duration::from_secs(30);
 const CLIENT_COUNT: u64 = 6;
 /// Each client sends this many writes after a node has returned.
 const WRITES_PER_STEP: usize = 30;
@@ -314,7 +316,7 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     check_equal_digests(&upgrade.cluster, &[0, 1, 2]).await?;
     upgrade.replace_node(2, current, Disk::Kept).await?;
     // The proxy keeps working, and holds the version.
-    let hold_end = Instant::now() + HOLD_TIME;
+    let hold_end = Instant::now() + START_HOLD_TIME + HOLD_TIME;
     let urls = [upgrade.proxy_url.clone()];
     run_clients(&mut upgrade.clients, &urls, |_| Instant::now() < hold_end).await?;
     upgrade
@@ -368,6 +370,25 @@ async fn run_upgrade(upgrade: &mut Upgrade, previous: &Path) -> Result<()> {
     run_directory_command(current, cluster, &["restore"], backup.path()).await?;
     let contents = Contents::read(cluster).await?;
     contents.assert_same_data(&backup_contents);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn proxy_of_the_previous_release_holds_the_version_from_a_nodes_start() -> Result<()> {
+    let previous = find_release_binary(PREVIOUS_RELEASE)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(&previous, 1)).await?;
+    let client = cluster.connect()?;
+    client.create_collection(build_spec(COLLECTION)).await?;
+    let (_proxy, url) = start_proxy(&previous, &cluster).await?;
+    cluster.nodes[0].binary = BINARY.into();
+    cluster.nodes[0].restart()?;
+    cluster.wait_until_ready().await?;
+    let mut writer = CheckedClient::new(&open_session(&cluster)?, "acme".into(), 0)?;
+    tokio::time::sleep(HOLD_TIME).await;
+    writer.write_and_check(&url).await?;
+    let version = client.refresh_topology().await?.get_cluster_version();
+    assert_eq!(version, PREVIOUS_CLUSTER_VERSION);
     Ok(())
 }
 

@@ -116,3 +116,19 @@ fn state_of_a_newer_build_is_refused() {
     assert!(CatalogState::decode_tagged(&with_unknown_field).is_err());
     assert!(CatalogState::decode_tagged(&newer_bytes).is_err());
 }
+
+#[test]
+fn override_skips_the_demotion_epochs_of_lost_versions() {
+    let mut state = create_state(CLUSTER_VERSION_4);
+    state.extension.demotion_epochs.clear();
+    let group_id = state.list_shard_groups().next().unwrap().id;
+    let mut lost_state = state.clone();
+    lost_state.revoke_demotion(group_id, 1).unwrap();
+    let [first, second] =
+        [1_800_000_000, 1_800_000_001].map(|epoch| state.skip_lost_versions(epoch));
+    let epochs = [lost_state, first, second].map(|state| state.get_demotion_epoch(group_id));
+    assert!(
+        epochs[0] + 1_000 < epochs[1] && epochs[1] + 1_000 < epochs[2],
+        "{epochs:?}"
+    );
+}
