@@ -39,6 +39,8 @@ rise would otherwise wait 30 s after every upgrade.
 the last node's restart, checks that the version stays and that the status warns, and then replaces the proxy.
 
 Five tests ran nodes of 0.3.0 beside this build, which now exits there. The two of join addresses and the override that raises the version start from the stored disks of
-0.3.0 instead. The override of a lost move and the meaning of filters run beside 0.4.0.
+0.3.0 instead. The override of a lost move and the meaning of filters run beside 0.4.0. An independent review found three of the replacements weaker. They have regained the
+override without a catalog leader, the refusal of a newer feature in a mixed cluster, and the guard of sparse fields. The refusal of an override beside a running node of 0.3.0 is deleted with its code, since no such node can run
+beside this release. No test has a lost move below version 4 any more, because that needs the binary of 0.3.0.
 
 The first commit of version 5 missed a second constant, in the peer messages' envelope, so the nodes of a new cluster refused each other.

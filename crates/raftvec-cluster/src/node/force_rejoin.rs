@@ -37,7 +37,6 @@ impl<S: ShardMachine> ClusterNode<S> {
         let state = self.collect_newest_state().await?;
         let find_holders = || async {
             let nodes = self.get_cluster_status().await?.nodes;
-            check_node_versions(&state, &request, &nodes)?;
             find_replica_holders(&state, &request, &nodes)
         };
         let holders = retry_until(OPEN_RETRY_TIMEOUT, find_holders).await?;
@@ -119,34 +118,9 @@ fn select_groups<'a>(
     Ok(vec![(shard_index, group)])
 }
 
-/// Returns whether a node of release 0.3.0 could merge the lost moves of `collection`, which can lose rows.
+/// Returns whether the comparison of the shards of `collection` waits for cluster version 4.
 fn may_merge_moves(state: &CatalogState, collection: &CollectionRecord) -> bool {
     state.extension.cluster_version < CLUSTER_VERSION_4 && collection.shards.len() > 1
-}
-
-fn check_node_versions(
-    state: &CatalogState,
-    request: &ForceRejoinRequest,
-    nodes: &[NodeStatus],
-) -> Result<()> {
-    let name = &request.collection;
-    if name.is_empty() || !may_merge_moves(state, state.find_collection(name)?) {
-        return Ok(());
-    }
-    let old_nodes = (nodes.iter())
-        .filter(|status| status.reachable && status.max_cluster_version < CLUSTER_VERSION_4);
-    let old_names = Vec::from_iter(
-        old_nodes
-            .flat_map(|status| &status.node)
-            .map(|node| &node.name),
-    );
-    if old_names.is_empty() {
-        return Ok(());
-    }
-    Err(Error::failed_precondition(format!(
-        "the override of collection {name:?} needs release 0.4.0 on every running node; upgrade \
-         or stop nodes {old_names:?}, and repeat the command"
-    )))
 }
 
 /// Omits the groups in which no majority of the voters runs.
@@ -197,25 +171,7 @@ impl<S: ShardMachine> Member<S> {
     }
 
     /// Returns how many of the groups' local replicas were waiting.
-    ///
-    /// Fails if a sender of release 0.3.0 has skipped [`check_node_versions`].
-    pub fn force_rejoin(
-        &self,
-        group_ids: &[GroupId],
-        state: &CatalogState,
-        sender_version: u32,
-    ) -> Result<u32> {
-        let mut merged_groups = (state.list_active_collections())
-            .filter(|collection| may_merge_moves(state, collection))
-            .flat_map(|collection| &collection.shards);
-        if sender_version < CLUSTER_VERSION_4
-            && merged_groups.any(|group| group_ids.contains(&group.id))
-        {
-            let message = "refused an override from release 0.3.0; \
-                           upgrade the running nodes and repeat the command";
-            tracing::warn!(sender_version, "{message}");
-            return Err(Error::failed_precondition(message));
-        }
+    pub fn force_rejoin(&self, group_ids: &[GroupId], state: &CatalogState) -> Result<u32> {
         let mut replica_count = 0;
         for group in state.list_groups() {
             if group_ids.contains(&group.id)

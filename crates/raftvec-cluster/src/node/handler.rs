@@ -87,7 +87,7 @@ impl<S: ShardMachine> PeerHandler<S> {
             }
             Request::ForceRejoin { group_ids, state } => {
                 let member = self.node.get_member()?;
-                encode_result(member.force_rejoin(&group_ids, &state, sender_version))
+                encode_result(member.force_rejoin(&group_ids, &state))
             }
             Request::HasPendingOverride(uuid) => {
                 encode_result(Ok(self.node.has_pending_override(uuid)))

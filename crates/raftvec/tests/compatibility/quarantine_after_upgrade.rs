@@ -1,6 +1,7 @@
 //! An override during an upgrade lets no node of either release merge or serve a lost move.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use raftvec_api::sharding::get_home_shard;
@@ -8,12 +9,14 @@ use raftvec_api::{CollectionSpec, ForceRejoinRequest, TenantMoveState};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use raftvec_server::Quarantine;
 
+use crate::full_stop_upgrade::wait_for_catalog_replica;
 use crate::releases::{PREVIOUS_RELEASE, find_release_binary};
 use crate::writer::{build_items, build_spec};
 use crate::{BINARY, TIMEOUT};
 
 const COLLECTION: &str = "overridden";
 const TENANT: &str = "acme";
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A tenant's move that the disk of its home shard's only replica no longer has.
 pub struct LostMove {
@@ -38,6 +41,12 @@ async fn restart_node(node: &mut LocalNode, binary: impl AsRef<Path>) -> Result<
     node.binary = binary.as_ref().to_owned();
     node.start()?;
     node.wait_until_ready().await
+}
+
+async fn start_upgraded_node(node: &mut LocalNode) -> Result<()> {
+    node.binary = BINARY.into();
+    node.start()?;
+    wait_for_catalog_replica(node, |replica| replica.phase == "serving").await
 }
 
 impl LostMove {
@@ -81,7 +90,9 @@ impl LostMove {
 
     /// Starts the home shard's node, and overrides the shard with that node's own command.
     pub async fn override_home_shard(&self, cluster: &mut LocalCluster) -> Result<()> {
-        cluster.nodes[self.home_index].start()?;
+        if cluster.nodes[self.home_index].get_pid().is_none() {
+            cluster.nodes[self.home_index].start()?;
+        }
         let node = &cluster.nodes[self.home_index];
         wait_until(TIMEOUT, || async {
             let output = tokio::process::Command::new(&node.binary)
@@ -148,17 +159,35 @@ async fn override_during_an_upgrade_keeps_both_copies_of_a_lost_move() -> Result
 
 #[tokio::test]
 #[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
+async fn override_without_a_catalog_leader_lets_neither_release_serve_a_lost_move() -> Result<()> {
+    let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(&previous_binary, 3)).await?;
+    let lost_move = LostMove::create(&mut cluster, Some(BINARY)).await?;
+    let home_index = lost_move.home_index;
+    start_upgraded_node(&mut cluster.nodes[home_index]).await?;
+    for index in (0..3).filter(|&index| index != home_index) {
+        cluster.nodes[index].terminate().await?;
+    }
+    lost_move.override_home_shard(&mut cluster).await?;
+    cluster.start_nodes()?;
+    for binary in [Path::new(BINARY), &previous_binary] {
+        restart_node(&mut cluster.nodes[home_index], binary).await?;
+        let session = cluster.connect()?.open_session(COLLECTION);
+        let session = session.with_tenant(TENANT).with_timeout(REFUSAL_TIMEOUT);
+        let result = session.upsert(build_items(20..21, 0, &["v1"])).await;
+        assert!(result.unwrap_err().is_refusal());
+    }
+    restart_node(&mut cluster.nodes[home_index], BINARY).await?;
+    check_quarantine(&cluster, true).await
+}
+
+#[tokio::test]
+#[ignore = "needs RAFTVEC_RELEASE_DIRECTORY; scripts/test runs it"]
 async fn override_during_an_upgrade_needs_no_missing_node() -> Result<()> {
     let previous_binary = find_release_binary(PREVIOUS_RELEASE)?;
     let mut cluster = LocalCluster::start(ClusterOptions::new(&previous_binary, 3)).await?;
     let lost_move = LostMove::create(&mut cluster, Some(BINARY)).await?;
-    let home_node = &mut cluster.nodes[lost_move.home_index];
-    home_node.binary = BINARY.into();
-    home_node.start()?;
-    crate::full_stop_upgrade::wait_for_catalog_replica(home_node, |replica| {
-        replica.phase == "serving"
-    })
-    .await?;
+    start_upgraded_node(&mut cluster.nodes[lost_move.home_index]).await?;
     let other_index = 3 - lost_move.home_index - lost_move.target_index;
     cluster.nodes[other_index].terminate().await?;
     let (client, home_shard) = (cluster.connect()?, get_home_shard(TENANT, 2));

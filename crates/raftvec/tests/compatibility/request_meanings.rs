@@ -1,12 +1,14 @@
 //! During an upgrade, replicas of both releases give each request the same meaning.
 
 use anyhow::{Result, ensure};
+use raftvec_api::{ConditionalUpsert, Item, UpsertMode};
 use raftvec_harness::{ClusterOptions, LocalCluster, LocalNode, wait_until};
 use serde_json::{Value, json};
 
 use crate::releases::{PREVIOUS_RELEASE, find_release_binary};
 use crate::{BINARY, TIMEOUT};
 
+const VERSION_REFUSAL: &str = "requires cluster version 5";
 const UUID: &str = "550e8400-e29b-41d4-a716-446655440000";
 
 /// Returns the response's body. `route` is a method and a path below `/collections`.
@@ -41,6 +43,23 @@ async fn count_matches(cluster: &LocalCluster) -> Result<Vec<Value>> {
     Ok(counts)
 }
 
+/// Sends a write that only nodes of this release can apply.
+async fn extend_marker(cluster: &LocalCluster) -> Result<()> {
+    let item = Item {
+        id: Some(9.into()),
+        version: 1,
+        ..Item::default()
+    };
+    let upsert = ConditionalUpsert {
+        items: vec![item],
+        mode: UpsertMode::ExtendMarker.into(),
+        ..ConditionalUpsert::default()
+    };
+    let session = cluster.connect()?.open_session("c").with_timeout(TIMEOUT);
+    session.upsert_conditionally(upsert).await?;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the binary of the previous release"]
 async fn filters_change_their_meaning_only_with_the_cluster_version() -> Result<()> {
@@ -72,6 +91,8 @@ async fn filters_change_their_meaning_only_with_the_cluster_version() -> Result<
     for node_index in 0..3 {
         let counts = wait_until(TIMEOUT, || count_matches(&cluster)).await?;
         ensure!(counts == [1, 2, 1].repeat(3), "{counts:?}");
+        let error = extend_marker(&cluster).await.unwrap_err();
+        ensure!(error.to_string().contains(VERSION_REFUSAL), "{error}");
         let node = &mut cluster.nodes[node_index];
         ensure!(node.terminate().await?.success());
         node.binary = BINARY.into();
@@ -81,6 +102,11 @@ async fn filters_change_their_meaning_only_with_the_cluster_version() -> Result<
     wait_until(TIMEOUT, || async {
         let counts = count_matches(&cluster).await?;
         ensure!(counts == [1, 2, 2].repeat(3), "{counts:?}");
+        let result = extend_marker(&cluster).await;
+        ensure!(
+            !format!("{result:?}").contains(VERSION_REFUSAL),
+            "{result:?}"
+        );
         Ok(())
     })
     .await

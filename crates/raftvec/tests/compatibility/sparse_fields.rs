@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use raftvec_api::*;
+use raftvec_client::{GrpcConfig, GrpcConnector, NodeConnector};
 use raftvec_harness::{ClusterOptions, LocalCluster, build_http_client};
 use serde_json::json;
 
@@ -30,6 +31,30 @@ pub fn build_sparse_items(ids: Range<u64>) -> Vec<Item> {
         item.sparse_vectors = vec![SparseVector::new("text", vec![id as u32], vec![1.0])];
     }
     items
+}
+
+/// Only this guard stops a router of 0.3.0 while the cluster has version 4.
+#[tokio::test]
+async fn route_without_support_for_sparse_fields_is_refused() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions::new(BINARY, 1)).await?;
+    let client = cluster.connect()?;
+    let collection = client.create_collection(build_sparse_spec()).await?;
+    let request = WriteRequest {
+        target: Some(Target {
+            collection: COLLECTION.into(),
+            tenant: "acme".into(),
+            route: Some(ShardRoute::new(collection.uuid, 0)),
+        }),
+        operation: Some(write_request::Operation::Upsert(Upsert {
+            items: build_items(0..1, 0, &["v1"]),
+        })),
+        ..WriteRequest::default()
+    };
+    let node = &client.refresh_topology().await?.nodes[0].clone();
+    let connector = GrpcConnector::new(GrpcConfig::default())?;
+    let error = connector.write(node, request).await.unwrap_err();
+    assert!(error.message.contains("has sparse fields"), "{error}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
