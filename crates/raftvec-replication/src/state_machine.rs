@@ -21,6 +21,16 @@ pub trait StateMachine: Send + Sync + 'static {
         entries: &[(u64, Option<Bytes>)],
     ) -> std::result::Result<Vec<Bytes>, ApplyError>;
 
+    /// Like `apply`, and what a replica calls. The state may write files of its next snapshot to
+    /// `repository`, to free memory.
+    fn apply_with_repository(
+        &self,
+        entries: &[(u64, Option<Bytes>)],
+        _repository: Option<&Repository>,
+    ) -> std::result::Result<Vec<Bytes>, ApplyError> {
+        self.apply(entries)
+    }
+
     /// Returns a key for the only part of the state that `command` changes for readers, if it has one.
     /// Reads of other scopes need not wait for the command. It must be brief.
     fn get_command_scope(&self, _command: &Bytes) -> Option<u64> {

@@ -8,6 +8,7 @@ use prost::Message;
 use raftvec_api::write_request::Operation;
 use raftvec_api::{ApplyError, ShardCommand, move_step, shard_command};
 use raftvec_resources::get_memory_budget;
+use raftvec_snapshot::Repository;
 use raftvec_store::Shard;
 
 /// The longest wait of a replica during one batch of entries.
@@ -37,6 +38,7 @@ fn is_bulk_step((_, command): &(u64, Option<Bytes>)) -> bool {
 pub fn apply_entries(
     shard: &Shard,
     entries: &[(u64, Option<Bytes>)],
+    repository: Option<&Repository>,
 ) -> Result<Vec<Bytes>, ApplyError> {
     let mut step_count = 0;
     let mut parts = entries.split_inclusive(|entry| {
@@ -45,7 +47,7 @@ pub fn apply_entries(
             step_count % MAX_UNCHECKED_STEP_COUNT == 0
         }
     });
-    let mut results = shard.apply(parts.next().unwrap_or_default())?;
+    let mut results = shard.apply_with_repository(parts.next().unwrap_or_default(), repository)?;
     let mut replay = None;
     for part in parts {
         if !shard.list_bulk_edits().is_empty() {
@@ -57,7 +59,7 @@ pub fn apply_entries(
                 std::thread::sleep(REPLAY_POLL_INTERVAL);
             }
         }
-        results.extend(shard.apply(part)?);
+        results.extend(shard.apply_with_repository(part, repository)?);
     }
     Ok(results)
 }

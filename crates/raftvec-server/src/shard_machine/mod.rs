@@ -105,7 +105,15 @@ impl ShardMachine {
 
 impl StateMachine for ShardMachine {
     fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Result<Vec<Bytes>, ApplyError> {
-        let results = apply_entries(&self.shard, entries);
+        self.apply_with_repository(entries, None)
+    }
+
+    fn apply_with_repository(
+        &self,
+        entries: &[(u64, Option<Bytes>)],
+        repository: Option<&Repository>,
+    ) -> Result<Vec<Bytes>, ApplyError> {
+        let results = apply_entries(&self.shard, entries, repository);
         let mut cost = 0;
         for command in entries.iter().flat_map(|(_, command)| command) {
             self.announced_growth.observe_applied_command(command);

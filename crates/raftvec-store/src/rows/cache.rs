@@ -15,8 +15,8 @@ use super::{FileAccess, Record, Segment, Table};
 /// The caller measures the memory again after about this many loads of each thread.
 const SEGMENTS_PER_READER: usize = 4;
 
-/// Data is evicted only to these files. Any other would keep its space after a save that fails on a
-/// full disk.
+/// Data is evicted only to these files, unless apply spills it. Any other would keep its space after a
+/// save that fails on a full disk.
 pub(crate) fn list_published_files(repository: &Repository) -> BTreeSet<FileRef> {
     let snapshot = repository.get_newest_snapshot();
     let entries = (snapshot.iter()).flat_map(|snapshot| &snapshot.manifest().contents.files);
@@ -30,6 +30,14 @@ impl<R: Record> Segment<R> {
             None | Some(Storage::Memory(_)) => true,
             Some(Storage::File(_)) => false,
             Some(Storage::Sources(sources)) => sources.iter().all(|source| source.is_in_memory()),
+        }
+    }
+
+    /// Returns whether the data of any row is in memory.
+    pub fn has_data_in_memory(&self) -> bool {
+        match self.load_storage().as_deref().map(Arc::as_ref) {
+            Some(Storage::Sources(sources)) => sources.iter().any(|source| source.is_in_memory()),
+            _ => self.is_in_memory(),
         }
     }
 
@@ -59,18 +67,29 @@ impl<R: Record> Segment<R> {
         Ok(())
     }
 
+    /// Writes a sealed segment's file if that is missing, and makes its storage read it. If the segment
+    /// has no storage, it returns an equal one that does.
+    pub fn spill_data(&self, repository: &Repository, access: &FileAccess) -> Result<Option<Self>> {
+        let handle = (self.pin_file(repository)).map_or_else(|| self.write_file(repository), Ok)?;
+        if self.is_data_resident() {
+            return Ok(self.leave_data_in_file(repository, access));
+        }
+        self.evict_data(repository, &BTreeSet::from([handle.file_ref()]), access);
+        Ok(None)
+    }
+
     /// Returns whether the storage changed.
     fn evict_data(
         &self,
         repository: &Repository,
-        published_files: &BTreeSet<FileRef>,
+        pinned_files: &BTreeSet<FileRef>,
         access: &FileAccess,
     ) -> bool {
         let is_evictable =
             (self.load_storage()).is_some_and(|storage| !matches!(**storage, Storage::File(_)));
         if let Some((file, metadata)) = self.file.get()
             && is_evictable
-            && published_files.contains(file)
+            && pinned_files.contains(file)
             && let Ok(file) = repository.open_file(file)
         {
             let data = FileData::new(file, metadata.length as usize, access);

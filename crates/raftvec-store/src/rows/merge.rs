@@ -69,6 +69,7 @@ impl<R: Record> Segment<R> {
     }
 
     /// Replaces each of `segments` that has sources with those of them that have a row of `self`.
+    /// A source that reads a file stays until the next save, so it is kept without its keys.
     fn resolve_sources<'a>(&self, segments: impl Iterator<Item = &'a Arc<Self>>) -> Vec<Arc<Self>> {
         let has_merged_row = |source: &&Arc<Self>| {
             let mut numbers = (0..source.get_row_count()).map(|row| source.row_numbers.get(row));
@@ -79,6 +80,12 @@ impl<R: Record> Segment<R> {
             match segment.load_storage().as_deref().map(Arc::as_ref) {
                 Some(Storage::Sources(earlier)) => {
                     sources.extend(earlier.iter().filter(has_merged_row).cloned());
+                }
+                Some(Storage::File(_)) if segment.key_data.is_some() => {
+                    sources.push(Arc::new(Self {
+                        key_data: None,
+                        ..Self::clone(segment)
+                    }));
                 }
                 _ => sources.push(segment.clone()),
             }

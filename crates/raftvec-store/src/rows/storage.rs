@@ -23,7 +23,8 @@ const PREFETCHED_BYTES: usize = 1024;
 pub(super) enum Storage<R> {
     Memory(Column<u8>),
     File(FileData),
-    /// The segments that compaction replaced. None of them had this variant at the time.
+    /// The segments that compaction replaced. None of them had this variant at the time. They may lack
+    /// their `key_data`, so only [`read_rows`] reads them.
     Sources(Vec<Arc<Segment<R>>>),
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use raftvec_resources::{Reservation, ReservedTotal, get_memory_budget};
+use raftvec_snapshot::Repository;
 
 use super::Shard;
 use crate::rows::{Record, Segment, Table};
@@ -90,7 +91,11 @@ impl Shard {
     }
 
     /// Follows the publication of the view that `budget` was for.
-    pub(super) fn release_replaced_data(&self, budget: ViewBudget) {
+    pub(super) fn release_replaced_data(
+        &self,
+        budget: ViewBudget,
+        repository: Option<&Repository>,
+    ) {
         let view = self.published_view.load();
         let has_replaced_items = view.items.total_replaced_bytes > budget.initial_replaced_bytes;
         let has_appended_rows = view.get_appended_bytes() > budget.initial_appended_bytes;
@@ -102,6 +107,9 @@ impl Shard {
         if !has_appended_rows {
             return;
         }
+        if let Some(repository) = repository {
+            self.spill_payloads(repository);
+        }
         let is_memory_short = get_memory_budget().get_optional_bytes() == 0;
         // Otherwise the threads that load vectors do this, once the replica serves.
         for index in (0..generation_count).filter(|_| is_memory_short) {
@@ -112,6 +120,29 @@ impl Shard {
             {}
         }
         self.limit_dead_postings(budget.initial_posting_count, is_memory_short);
+    }
+
+    /// With `keeps_payloads_on_disk` and above the growth limit, moves the payloads of sealed segments to
+    /// their files without waiting for a save, which then finds these files (journal 3551).
+    fn spill_payloads(&self, repository: &Repository) {
+        if !self.config.keeps_payloads_on_disk
+            || get_memory_budget().get_status().get_available_bytes() > 0
+        {
+            return;
+        }
+        // A guard of the published view would keep the spilled segments.
+        let items = self.published_view.load().items.clone();
+        let segments = items.segments.iter().map(|segment| &segment.rows);
+        let segments = segments.filter(|segment| segment.is_sealed && segment.has_data_in_memory());
+        let (segments, access) = (Vec::from_iter(segments.cloned()), items.file_access.clone());
+        drop(items);
+        for segment in segments {
+            match segment.spill_data(repository, &access) {
+                Ok(Some(replacement)) => self.replace_item_segment(&segment, replacement),
+                Ok(None) => {}
+                Err(error) => return tracing::warn!(%error, "spilling an item segment failed"),
+            }
+        }
     }
 
     /// Gives merged item segments their own data, one at a time, each under a result of `acquire_permit`.

@@ -29,6 +29,15 @@ impl Shard {
     ///
     /// Returns an encoded `ShardCommandResult` for each command, and no bytes for the others.
     pub fn apply(&self, entries: &[(u64, Option<Bytes>)]) -> Result<Vec<Bytes>, ApplyError> {
+        self.apply_with_repository(entries, None)
+    }
+
+    /// Like [`Self::apply`]. Payloads that belong on disk and do not fit in memory go to `repository`.
+    pub fn apply_with_repository(
+        &self,
+        entries: &[(u64, Option<Bytes>)],
+        repository: Option<&raftvec_snapshot::Repository>,
+    ) -> Result<Vec<Bytes>, ApplyError> {
         let commands = entries.iter().flat_map(|(_, command)| command);
         let is_pipelined = entries.len() > ENTRIES_PER_GROUP
             && commands.map(Bytes::len).sum::<usize>() >= MIN_PIPELINED_BYTES;
@@ -56,7 +65,7 @@ impl Shard {
                 let budget = self.acquire_view_budget();
                 remainder =
                     self.apply_groups(view_groups, &indexers, placement, &budget, &mut results)?;
-                self.release_replaced_data(budget);
+                self.release_replaced_data(budget, repository);
             }
             Ok(results)
         });

@@ -86,3 +86,84 @@ fn state_and_files_do_not_depend_on_memory_views_or_saves() {
         }
     }
 }
+
+#[test]
+fn spilled_payloads_leave_the_state_and_the_files_unchanged() {
+    if !enter_own_process() {
+        return;
+    }
+    let (mut expected, mut random) = (Replica::new(&["a"]), Random::seed_from_u64(2));
+    // The process is always above this growth limit.
+    enable_memory_budget(Some(512 << 20));
+    let available_bytes = get_memory_budget().get_status().get_available_bytes();
+    let _filler = std::hint::black_box(vec![1_u8; available_bytes as usize + (32 << 20)]);
+    let repository = create_repository();
+    let replica = Replica::from_config(ShardConfig {
+        keeps_payloads_on_disk: true,
+        ..expected.config.clone()
+    });
+    for round in 0..6 {
+        for _ in 0..100 {
+            write_random_change(&mut expected, &mut random);
+        }
+        let entries = std::mem::take(&mut expected.log);
+        (replica.shard)
+            .apply_with_repository(&entries, Some(&repository))
+            .unwrap();
+        // The spilled files are pinned, and in no snapshot.
+        assert!(!repository.remove_unpublished_files().unwrap());
+        assert_eq!(replica.get_digest(), expected.get_digest());
+        assert!(replica.list_items() == expected.list_items());
+        assert_eq!(
+            replica.compute_state_files(),
+            expected.compute_state_files()
+        );
+        if round % 2 == 1 {
+            let snapshot = replica.try_save(&repository).unwrap();
+            replica.shard.evict_payloads(&repository);
+            let restored = (replica.try_restore(&repository, snapshot.manifest())).unwrap();
+            assert!(restored.list_items() == expected.list_items());
+        }
+    }
+}
+
+#[test]
+fn compaction_frees_the_ids_of_segments_on_disk_without_a_save() {
+    const BATCH_COUNT: u64 = 200;
+    if !enter_own_process() {
+        return;
+    }
+    let create_id = |index: u64| ItemId::from(format!("{index:01000}"));
+    let create_ids = |batch: u64| (batch * 500..(batch + 1) * 500).map(create_id);
+    let repository = create_repository();
+    let mut replica = Replica::from_config(ShardConfig {
+        keeps_payloads_on_disk: true,
+        segment_bytes: 8 << 20,
+        ..create_config(&["a"])
+    });
+    for batch in 0..BATCH_COUNT {
+        let items = create_ids(batch).map(|id| create_item(id, batch, &["a"]));
+        replica.write(upsert_items(items));
+        replica.log.clear();
+    }
+    replica.try_save(&repository).unwrap();
+    replica.shard.evict_payloads(&repository);
+    let get_used_mib = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let (_, rest) = status.split_once("RssAnon:").unwrap();
+        let used_kib = rest.split_whitespace().next().unwrap().parse::<u64>();
+        used_kib.unwrap() >> 10
+    };
+    let initial_mib = get_used_mib();
+    for batch in 0..BATCH_COUNT {
+        let ids = create_ids(batch * 37 % BATCH_COUNT).step_by(2).collect();
+        assert_eq!(replica.write(Write::Delete(IdList { ids })), 250);
+        replica.log.clear();
+    }
+    // The ids took 95 MiB, and at most a fifth of the table is dead.
+    let used_mib = get_used_mib();
+    assert!(
+        used_mib + 20 < initial_mib,
+        "{used_mib} of {initial_mib} MiB"
+    );
+}

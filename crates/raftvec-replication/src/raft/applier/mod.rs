@@ -157,7 +157,7 @@ impl Applier {
                 .iter()
                 .map(|entry| (entry.log_id.index, get_command(entry).cloned()))
                 .collect();
-            let results = state_machine.apply(&commands);
+            let results = state_machine.apply_with_repository(&commands, Some(&applier.repository));
             let end_index = results
                 .as_ref()
                 .map_or_else(|error| error.log_index, |_| u64::MAX);

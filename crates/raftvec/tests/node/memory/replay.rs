@@ -131,3 +131,42 @@ async fn full_follower_applies_a_batch_of_deletes_within_its_limit() -> Result<(
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_applies_missed_edits_of_payloads_that_exceed_its_memory() -> Result<()> {
+    const ITEM_COUNT: u64 = 15_000;
+    let arguments = ["--payloads-on-disk".into(), RECOVERY_BUDGET.into()];
+    let (mut cluster, session) = start_cluster(&arguments).await?;
+    upsert_batches_with_retries(&session, ITEM_COUNT).await?;
+    for address in cluster.list_grpc_addresses() {
+        cluster.connect()?.save_snapshots(&address).await?;
+    }
+    let follower_index = usize::from(is_leader(&cluster.nodes[0]).await?);
+    cluster.nodes[follower_index].kill()?;
+    for first_id in (0..ITEM_COUNT).step_by(BATCH_ITEM_COUNT as usize) {
+        let ids = Vec::from_iter((first_id..first_id + BATCH_ITEM_COUNT).map(Into::into));
+        let change = Change::Set(SetPayload {
+            payload: json!({"group": 8}).to_string().into(),
+            key: String::new(),
+        });
+        (session.edit_payload(Selection::Ids(IdList { ids }), change)).await?;
+    }
+    // The follower's item count shows when it has applied all edits.
+    upsert_batch(&session, ITEM_COUNT).await?;
+    let follower = &mut cluster.nodes[follower_index];
+    (follower.arguments).push(format!("--memory-limit-mib={LIMIT_MIB}"));
+    follower.start()?;
+    wait_until(TIMEOUT, || async {
+        let replicas = follower.get_status().await?.replicas;
+        let item_counts = Vec::from_iter(replicas.iter().map(|replica| replica.item_count));
+        let expected_count = ITEM_COUNT + BATCH_ITEM_COUNT;
+        ensure!(item_counts.contains(&expected_count), "{item_counts:?}");
+        Ok(())
+    })
+    .await?;
+    let peak_mib = follower.get_memory_usage()?.peak_bytes >> 20;
+    assert!(peak_mib < LIMIT_MIB, "peak_mib={peak_mib}");
+    let filter = Filter::match_any("group", [8]);
+    assert_eq!(session.count(Some(filter)).await?, ITEM_COUNT);
+    Ok(())
+}
