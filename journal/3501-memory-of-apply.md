@@ -27,7 +27,7 @@ None of this affects the state, so it also rescues logs that 0.4.0 has committed
 ## What is not bounded
 
 - The live data of a log can exceed the memory, if the limit was lowered or a voter was down. Only bulk edits then move payloads to disk.
-- With `--payloads-on-disk`, the rows that a replay appends stay in memory until the first save. They were in memory before the restart too.
+- With `--payloads-on-disk`, the rows that a replay appends stayed in memory until the first save. [3551](3551-missed-edits-aborted-followers.md) bounds them.
 - The 32 MiB are an estimate of one entry or one copy. The largest sparse rewrite can take 48 MiB.
 
 ## Cost
