@@ -29,4 +29,4 @@ shard applies on its retry, as any write does. If that retry has recorded `NOT_F
 
 **Tests.** `retry_of_a_deletion_that_a_creation_has_finished_deletes_nothing`, `delayed_part_of_a_deletion_that_a_creation_has_finished_deletes_nothing`, `retry_finishes_a_partial_deletion` and
 `result_of_a_large_deletion_has_the_incarnation_before_and_after_its_steps`. `partly_deleted_tenant_is_empty_once_its_marks_are_cleared` now writes the mark of only the second shard directly,
-since a router no longer leaves that state.
+since a router no longer leaves that state. The first two tests fail when a shard records no `deleted_incarnation`. The adapted script passes with and without its move.
