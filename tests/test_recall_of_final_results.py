@@ -55,8 +55,11 @@ def tenant(request, binary, tmp_path_factory):
         vectors = {"size": DIMENSION, "distance": "Cosine"}
         spec = {"vectors": vectors, "shard_number": shard_count, "replication_factor": 1}
         http.put(PATH, json=spec).raise_for_status()
+        index = {"field_name": "document", "field_schema": "integer"}
+        http.put(f"{PATH}/index", json=index).raise_for_status()
         for ids in np.arange(ITEM_COUNT).reshape(-1, 2_000):
             batch = {"ids": ids.tolist(), "vectors": products.vectors[ids].tolist()}
+            batch["payloads"] = [{"document": item_id // 2} for item_id in batch["ids"]]
             http.put(f"{PATH}/points?timeout=60", json={"batch": batch}).raise_for_status()
         wait_until(lambda: http.get(PATH).json()["result"]["status"] == "green")
         yield http, products
@@ -84,8 +87,15 @@ def build_plain_query(vector):
 )
 def test_recall_holds_for_the_hits_that_the_caller_receives(tenant, build_query):
     http, products = tenant
-    queries, actual = products.generate_queries(WARMUP_COUNT + MEASURED_COUNT), []
-    searches = list(map(build_query, queries.tolist()))
+    queries = products.generate_queries(WARMUP_COUNT + MEASURED_COUNT)
+    recalls = measure_recalls(http, products, queries, build_query)
+    assert len(recalls) > MEASURED_COUNT / 2
+    assert np.mean(recalls) >= 0.95
+
+
+def measure_recalls(http, products, queries, build_query):
+    """Return the recall of each query after the warmup whose expected result is not empty."""
+    searches, actual = list(map(build_query, queries.tolist())), []
     for start in range(0, len(searches), BATCH_SIZE):
         url = f"{PATH}/points/query/batch?timeout=60"
         response = http.post(url, json={"searches": searches[start:][:BATCH_SIZE]}, timeout=90)
@@ -96,5 +106,37 @@ def test_recall_holds_for_the_hits_that_the_caller_receives(tenant, build_query)
         ids = np.argpartition(-scores, limit)[:limit]
         if expected := set(ids[scores[ids] > threshold + 1e-3].tolist()):
             recalls.append(len(expected & {hit["id"] for hit in hits}) / len(expected))
-    assert len(recalls) > MEASURED_COUNT / 2
+    return recalls
+
+
+def build_two_threshold_query(vector):
+    prefetch = {"query": vector, "limit": 50, "score_threshold": 0.3}
+    return build_threshold_query(vector) | {"prefetch": prefetch}
+
+
+def build_formula_threshold_query(vector):
+    prefetch = {"query": vector, "limit": 50}
+    return build_threshold_query({"formula": "$score"}) | {"prefetch": prefetch}
+
+
+@pytest.mark.parametrize("build_query", [build_two_threshold_query, build_formula_threshold_query])
+def test_recall_holds_if_few_queries_pass_a_threshold_above_a_prefetch(tenant, build_query):
+    http, products = tenant
+    queries = products.add_products(1.4 * products.sample_directions(2_400, 0.3))
+    queries[::40] = products.generate_queries(60)
+    recalls = measure_recalls(http, products, queries, build_query)
+    assert len(recalls) > 25
     assert np.mean(recalls) >= 0.95
+
+
+def test_recall_holds_for_groups(tenant):
+    http, products = tenant
+    limit, recalls = 2, []
+    for query in products.generate_queries(WARMUP_COUNT + MEASURED_COUNT):
+        body = {"query": query.tolist(), "limit": limit, "group_by": "document", "group_size": 15}
+        response = http.post(f"{PATH}/points/query/groups?timeout=60", json=body, timeout=90)
+        actual = {group["id"] for group in response.raise_for_status().json()["result"]["groups"]}
+        scores = products.vectors @ query
+        expected = np.argpartition(-np.maximum(scores[::2], scores[1::2]), limit)[:limit]
+        recalls.append(len(actual & set(expected.tolist())) / limit)
+    assert np.mean(recalls[WARMUP_COUNT:]) >= 0.95

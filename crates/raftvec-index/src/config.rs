@@ -34,8 +34,12 @@ pub struct ResultSelection {
     pub merged_k: usize,
     /// The caller may keep only this many of those, or any greater number. By default `merged_k`.
     pub min_kept_count: usize,
+    /// The number of tenants that share `min_kept_count`, in any proportion. By default 1.
+    pub tenant_count: usize,
     /// The caller drops the rows that are not nearer than this. The search still returns them.
     pub score_threshold: Option<f32>,
+    /// The caller drops rows by a threshold that no audit can apply, so the search scans.
+    pub has_other_threshold: bool,
 }
 
 impl ResultSelection {
@@ -45,7 +49,7 @@ impl ResultSelection {
 
     /// Returns the greatest miss share of one row, apart from a short result. The defaults are resolved.
     pub(crate) fn get_max_row_weight(self) -> f32 {
-        self.shard_count as f32 / self.min_kept_count as f32
+        self.shard_count as f32 * self.tenant_count as f32 / self.min_kept_count as f32
     }
 }
 
@@ -59,6 +63,7 @@ impl ResultCount {
         self.effective_k = self.effective_k.clamp(1, self.k);
         let selection = &mut self.selection;
         selection.shard_count = selection.shard_count.max(1);
+        selection.tenant_count = selection.tenant_count.max(1);
         let max_merged_k = self.k.saturating_mul(selection.shard_count);
         let merged_k = resolve(selection.merged_k, self.effective_k, max_merged_k);
         selection.merged_k = merged_k;

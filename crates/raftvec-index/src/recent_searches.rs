@@ -49,6 +49,8 @@ impl SearchKey {
             selection.shard_count,
             selection.merged_k,
             selection.min_kept_count,
+            selection.tenant_count,
+            selection.has_other_threshold.into(),
             (selection.score_threshold).map_or(usize::MAX, |score| score.to_bits() as usize),
             rows_per_match.unwrap_or(0),
         ];

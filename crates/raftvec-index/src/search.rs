@@ -236,8 +236,10 @@ impl<R: RowSource> TableSearch<'_, R> {
         let preferred_cost = cell_cost * context.graph_sizes.get_graph_preference();
         let (model, counters) = (context.cost_model, table.state.get_counters());
         let unlinked_share = table.unlinked.get_slot_count() as f32 / counters.slot_count as f32;
-        let unlinked = (self.may_search_graph() && unlinked_share <= MAX_UNLINKED_SHARE)
-            .then(|| table.unlinked.list_slots());
+        let is_auditable = !self.request.count.selection.has_other_threshold;
+        let unlinked =
+            (is_auditable && self.may_search_graph() && unlinked_share <= MAX_UNLINKED_SHARE)
+                .then(|| table.unlinked.list_slots());
         let ((from_graph, plan, record_cost), graph_cost) = self.run_record_search(|search| {
             let record_cost =
                 (self.filter.candidate_scan).map_or(usize::MAX, |_| search.get_scan_cost());

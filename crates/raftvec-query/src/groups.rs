@@ -87,7 +87,8 @@ impl Grouping {
         // The response selects the requested parts again.
         source.projection.include_payload_path(&self.path);
         let result_count = (self.group_count * self.group_size) as u32;
-        source.min_kept_count = Some(result_count);
+        // A missed hit can lose a whole group.
+        source.min_kept_count = Some(self.group_count as u32);
         if source.has_prefetch() {
             return self.collect_ranked_groups(caller, source, deadline).await;
         }

@@ -323,10 +323,13 @@ impl HitSource {
 
     /// Returns which of the `count` hits of one tenant reach the result, unless all do.
     fn build_selection(&self, count: u32) -> Option<HitSelection> {
-        let kept_count = self.min_kept_count.unwrap_or(count);
-        let min_kept_count = kept_count.div_ceil(self.tenants.len() as u32);
-        (min_kept_count < count || self.score_threshold.is_some()).then(|| HitSelection {
+        let min_kept_count = self.min_kept_count.unwrap_or(count);
+        let tenant_count = self.tenants.len() as u32;
+        let drops_hits =
+            min_kept_count < count || tenant_count > 1 || self.score_threshold.is_some();
+        drops_hits.then(|| HitSelection {
             min_kept_count,
+            tenant_count,
             score_threshold: self.score_threshold,
             ..HitSelection::default()
         })

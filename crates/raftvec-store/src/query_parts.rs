@@ -49,14 +49,13 @@ fn combine_selections(part: &Query, path: &[&Query]) -> HitSelection {
     let mut min_kept_count = u32::MAX;
     for &step in path {
         let selection = step.selection.unwrap_or_default();
-        let threshold = step.score_threshold.or(selection.score_threshold);
-        let has_same_scores = step.vector == part.vector;
-        if has_same_scores {
-            combined.score_threshold = threshold.or(combined.score_threshold);
+        if let Some(threshold) = step.score_threshold.or(selection.score_threshold) {
+            // Which of two thresholds is stricter depends on the metric, so the second counts as another.
+            combined.has_other_threshold |= step.vector != part.vector
+                || *combined.score_threshold.get_or_insert(threshold) != threshold;
         }
+        combined.tenant_count = combined.tenant_count.max(selection.tenant_count);
         let kept_count = match selection {
-            // A threshold on other scores may leave any single hit.
-            _ if threshold.is_some() && !has_same_scores => 1,
             HitSelection {
                 min_kept_count: count @ 1..,
                 ..
@@ -294,28 +293,42 @@ mod tests {
             (
                 create_part(1.0, 5, None),
                 create_part(1.0, 100, None),
-                (5, None),
+                (5, None, false),
             ),
             (
                 create_part(2.0, 5, None),
                 create_part(1.0, 100, Some(0.5)),
-                (5, Some(0.5)),
+                (5, Some(0.5), false),
             ),
             (
                 create_part(1.0, 5, Some(0.5)),
                 create_part(1.0, 100, None),
-                (5, Some(0.5)),
+                (5, Some(0.5), false),
+            ),
+            (
+                create_part(1.0, 5, Some(0.5)),
+                create_part(1.0, 100, Some(0.5)),
+                (5, Some(0.5), false),
+            ),
+            (
+                create_part(1.0, 5, Some(0.5)),
+                create_part(1.0, 100, Some(0.3)),
+                (5, Some(0.5), true),
             ),
             (
                 create_part(2.0, 5, Some(0.5)),
                 create_part(1.0, 100, None),
-                (1, None),
+                (5, None, true),
             ),
-            (create_part(1.0, 50, None), shard_part, (50, None)),
+            (create_part(1.0, 50, None), shard_part, (50, None, false)),
         ] {
             let selection = extract_search(&part, &[&root, &part]).selection.unwrap();
             assert_eq!(
-                (selection.min_kept_count, selection.score_threshold),
+                (
+                    selection.min_kept_count,
+                    selection.score_threshold,
+                    selection.has_other_threshold
+                ),
                 expected
             );
         }

@@ -328,6 +328,8 @@ impl View {
                     shard_count: selection.shard_count as usize,
                     merged_k: selection.merged_k as usize,
                     min_kept_count: selection.min_kept_count as usize,
+                    tenant_count: selection.tenant_count as usize,
+                    has_other_threshold: selection.has_other_threshold,
                     score_threshold,
                 },
             });

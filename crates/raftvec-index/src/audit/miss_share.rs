@@ -34,6 +34,7 @@ pub(crate) fn compute_miss_share(
         let nearer_count = estimate_nearer_count(metric, found, hit).min((rank + 1) as f32);
         (rank, other_shard_count * nearer_count)
     }));
+    let min_length = selection.min_kept_count.div_ceil(selection.tenant_count);
     let compute_loss = |kept_count: usize| {
         let probabilities = positions.iter().map(|&(rank, mean_count)| {
             // The number of nearer rows in the other shards is Poisson distributed, with an uncertain mean.
@@ -42,9 +43,14 @@ pub(crate) fn compute_miss_share(
             let slack = kept_count as f32 - rank as f32 - 0.5 - mean_count;
             1.0 / (1.0 + (-slack / (LOGISTIC_SCALE * variance.sqrt())).exp())
         });
-        probabilities.sum::<f32>() * selection.shard_count as f32 / kept_count as f32
+        // A tenant's mean share of the result can be a fraction of a row.
+        let row_weight = match kept_count == min_length {
+            true => selection.get_max_row_weight(),
+            false => selection.shard_count as f32 / kept_count as f32,
+        };
+        probabilities.sum::<f32>() * row_weight
     };
-    let prefix_lengths = std::iter::successors(Some(selection.min_kept_count), |&length| {
+    let prefix_lengths = std::iter::successors(Some(min_length), |&length| {
         (length < selection.merged_k).then(|| selection.merged_k.min(length * PREFIX_GROWTH_FACTOR))
     });
     // A threshold or a filter may leave the caller with no more than these rows.
@@ -127,6 +133,27 @@ mod tests {
             let count = create_count(100, selection);
             let share = compute_miss_share(Metric::Euclidean, count, &found, &expected);
             assert_eq!(share, expected_share, "{missed_rank}, {selection:?}");
+        }
+    }
+
+    #[test]
+    fn miss_counts_for_equal_tenants_and_for_one_that_holds_the_whole_result() {
+        for (k, tenant_count, missed_rank, expected_share) in [
+            (1, 16, 0, 16.0),
+            (4, 16, 0, 4.0),
+            (8, 2, 0, 0.25),
+            (4, 16, 3, 0.25),
+        ] {
+            let ranks = (0..=k).filter(|&rank| rank != missed_rank);
+            let found = create_neighbors(ranks.map(f32::from));
+            let expected = create_neighbors((0u8..k).map(f32::from));
+            let selection = ResultSelection {
+                tenant_count,
+                ..ResultSelection::default()
+            };
+            let count = create_count(k.into(), selection);
+            let share = compute_miss_share(Metric::Euclidean, count, &found, &expected);
+            assert_eq!(share, expected_share, "{k}, {missed_rank}, {selection:?}");
         }
     }
 
