@@ -21,5 +21,5 @@ The new parts of the class use spare bits of its first byte, so the index files 
 ## What remains
 
 - A router of 0.4.0 sends no selection, so a shard counts misses as that release did. Cluster version 5 refuses those routers.
-- Several tenants count as equal shares, with a weight of at most 1 for a row.
+- Several tenants had a weight of at most 1 for a row, until [3653](3653-tenants-underestimated-their-misses.md).
 - Tables without cells, which exist only until cluster version 4 has converted them, have no audits.
