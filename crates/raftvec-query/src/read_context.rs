@@ -51,6 +51,11 @@ impl ReadContext {
         (self.views).get_or_insert_with(|| Arc::new(PinnedViews::new(scope, start_time)));
     }
 
+    /// Ends the renewals of the views, unless another context shares them.
+    pub fn release_views(&mut self) {
+        self.views = None;
+    }
+
     /// Returns the context for one search of a batch, with the views of this one.
     pub fn share_views(&mut self) -> Self {
         self.pin_views();

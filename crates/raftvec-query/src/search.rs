@@ -138,7 +138,10 @@ impl Search {
         loop {
             match self.run_attempt().await {
                 Err(error) => self.source.context.prepare_retry(error)?,
-                result => return result,
+                result => {
+                    self.source.context.release_views();
+                    return result;
+                }
             }
         }
     }
@@ -228,7 +231,10 @@ impl Search {
         loop {
             match self.find_groups(caller, &grouping).await {
                 Err(error) => self.source.context.prepare_retry(error)?,
-                result => return result,
+                result => {
+                    self.source.context.release_views();
+                    return result;
+                }
             }
             if let Some(query) = &query {
                 self.source.query.clone_from(query);

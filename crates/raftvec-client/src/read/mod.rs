@@ -87,6 +87,13 @@ impl<'a> Reader<'a> {
             return merge_read_results(operation, self.read_all_tenants(operation).boxed().await);
         }
         match operation {
+            Operation::Query(query) if self.omits_cursor_statistics(query) => {
+                let mut response = self.read_tenant(operation).boxed().await?;
+                if let Some(read_response::Result::Query(result)) = &mut response.result {
+                    result.statistics = None;
+                }
+                Ok(response)
+            }
             Operation::Query(query)
                 if needs_cursor_statistics(&self.route.collection.spec, query) =>
             {
@@ -94,6 +101,15 @@ impl<'a> Reader<'a> {
             }
             _ => self.read_tenant(operation).await,
         }
+    }
+
+    /// Before cluster version 5, another page may go through a router of release 0.4.0, which neither
+    /// returns nor accepts the statistics of a cursor.
+    fn omits_cursor_statistics(&self, query: &Query) -> bool {
+        (query.search_after.as_ref()).is_some_and(|cursor| cursor.statistics.is_none())
+            && query.sparse_vector.is_some()
+            && !query.only_statistics
+            && self.route.topology.get_cluster_version() < raftvec_api::CLUSTER_VERSION_5
     }
 
     /// Scores a later page as the first one was scored, whatever has been written since.

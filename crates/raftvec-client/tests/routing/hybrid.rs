@@ -217,3 +217,45 @@ async fn omitted_data_is_loaded_for_the_results_and_a_lost_view_repeats_the_sear
         assert_eq!(round[2].node_id, search.unwrap().node_id);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cursors_have_statistics_only_from_cluster_version_5() {
+    for (cluster_version, has_statistics) in [(CLUSTER_VERSION_4, false), (CLUSTER_VERSION_5, true)]
+    {
+        let (cluster, session) = open_session(|_| 10);
+        cluster.topology.lock().cluster_version = cluster_version;
+        let read_page = |id, statistics| {
+            session.query(Query {
+                sparse_vector: Some(SparseVector::from_text("text", "disk").into()),
+                k: 2,
+                search_after: Some(Box::new(QueryCursor {
+                    id,
+                    statistics,
+                    ..QueryCursor::default()
+                })),
+                ..Query::default()
+            })
+        };
+        let first_page = read_page(None, None).await.unwrap();
+        assert_eq!(first_page.statistics.is_some(), has_statistics);
+        let second_page = read_page(Some(1.into()), None).await;
+        let expected = if has_statistics {
+            Err(ErrorCode::InvalidArgument)
+        } else {
+            Ok(None)
+        };
+        assert_eq!(
+            second_page
+                .map(|page| page.statistics)
+                .map_err(|error| error.code()),
+            expected
+        );
+        // Another router may have learned of the version's rise earlier.
+        let statistics = TermStatistics {
+            item_count: 20,
+            document_frequencies: vec![2],
+        };
+        let page = read_page(Some(1.into()), Some(statistics.clone())).await;
+        assert_eq!(page.unwrap().statistics, Some(Box::new(statistics)));
+    }
+}

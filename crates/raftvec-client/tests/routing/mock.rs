@@ -280,6 +280,10 @@ impl NodeConnector for MockCluster {
         if call.request.is_hedge && pinned_position.is_some() && pinned_position != view_position {
             return Err(Error::deadline_exceeded("the replica lacks the view"));
         }
+        if pinned_position.is_some() && view_position.is_some() && pinned_position != view_position
+        {
+            return Ok(ReadResponse::default());
+        }
         let busy_node = *self.busy_node.lock();
         if let Some((_, delay)) = busy_node.filter(|&(node_id, _)| node_id == node.id) {
             tokio::time::sleep(delay).await;

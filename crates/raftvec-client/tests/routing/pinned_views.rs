@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use raftvec_api::*;
 use raftvec_client::{PinnedViews, Session, ViewScope};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::mock::*;
 
@@ -68,6 +68,58 @@ async fn view_on_a_silent_replica_is_reported_as_lost() {
     let start_time = Instant::now();
     assert!(read_item(&session, "acme").await.is_err() && views.is_lost());
     assert!(start_time.elapsed() < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_is_renewed_until_the_request_ends() {
+    let (cluster, session) = create_cluster().open_session();
+    let start_time = std::time::Instant::now() - Duration::from_secs(5);
+    let views = Arc::new(PinnedViews::new(ViewScope::default(), start_time));
+    let session = session.with_pinned_views(views);
+    read_item(&session, "acme").await.unwrap();
+    let node_id = cluster.reads.lock()[0].node_id;
+    for _ in 0..6 {
+        cluster.reads.lock().clear();
+        sleep(Duration::from_millis(400)).await;
+        let reads = cluster.reads.lock();
+        let renewal = reads.last().expect("no renewal within 400 ms");
+        let pin = renewal.request.view_pin.unwrap();
+        assert_eq!(renewal.node_id, node_id);
+        assert_eq!(pin.position, Some(LOG_INDEX + node_id));
+        assert_eq!(pin.retention_ms, 2_000);
+    }
+    drop(session);
+    cluster.reads.lock().clear();
+    sleep(Duration::from_secs(1)).await;
+    assert!(cluster.reads.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_request_waits_for_a_paused_replica_with_the_view() {
+    for (pause_s, is_lost) in [(1, false), (60, true)] {
+        let (mut cluster, start_time) = (create_cluster(), Instant::now());
+        let pause_time = start_time + Duration::from_secs(3);
+        // Only node 1 answers the first read.
+        let first_stall = start_time..start_time + Duration::from_secs(2);
+        cluster.stalls =
+            [first_stall.clone(), first_stall.clone(), first_stall].map(|stall| vec![stall]);
+        cluster.stalls[0] = vec![pause_time..pause_time + Duration::from_secs(pause_s)];
+        let (cluster, session) = cluster.open_session();
+        let (views, session) = pin_views(&session, ViewScope::default());
+        read_item(&session, "acme").await.unwrap();
+        sleep_until(pause_time).await;
+        let pins = Vec::from_iter(
+            cluster
+                .reads
+                .lock()
+                .iter()
+                .map(|call| call.request.view_pin),
+        );
+        assert_eq!(pins.last().unwrap().unwrap().position, Some(LOG_INDEX + 1));
+        assert_eq!(read_item(&session, "acme").await.is_err(), is_lost);
+        assert_eq!(views.is_lost(), is_lost);
+        assert!(pause_time.elapsed() < Duration::from_millis(2_100));
+    }
 }
 
 #[tokio::test(start_paused = true)]
