@@ -22,5 +22,5 @@ A running batch still keeps the items that are replaced during it.
 
 ## Test
 
-The tester's script now has no refusal in 680 writes, and a peak of 206 MiB at a growth limit of 233 MiB (one run; before: 263 MiB, and 133 MiB on 0.4.0).
+The tester's script now has no refusal in three runs with 1,680 writes, and peaks of 187 to 206 MiB (before: 263 MiB, and 133 MiB on 0.4.0).
 CI has `views_without_reads_are_released_before_writes_are_refused`, and the bound of 2 s in `view_is_renewed_until_the_request_ends`. Neither was run without the fix.

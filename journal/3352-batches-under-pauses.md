@@ -23,6 +23,7 @@ most half of the remaining timeout. A short request still starts again at once.
 
 If the replica does not return, the batch starts again, up to 2 s later than before. One that needs over half of its timeout can then fail. Only a view at the
 same position on a second replica would prevent that, and replicas publish views at different positions.
+`tests/known_issues/long_batch_fails_with_its_replica.py` showed it in both runs, and passed on 0.4.0.
 
 ## Test
 
