@@ -4,7 +4,7 @@ Each entry records one problem, the options with their measurements, and the dec
 the [manual](../README.md#documentation) describes today's, and the [glossary](../docs/reference/glossary.md) defines its terms. This page lists the
 entries that explain today's design, and then the [superseded](#superseded) ones.
 
-Numbers have gaps, and follow the releases: up to 134 for 0.1.0, to 251 for 0.2.0, to 1270 for 0.3.0, and from 1300 for 0.4.0.
+Numbers have gaps, and follow the releases: up to 134 for 0.1.0, to 251 for 0.2.0, to 1270 for 0.3.0, from 1300 for 0.4.0, and from 3000 for 0.5.0.
 Most unlisted entries, and nearly all from 400 to 1270, are single bugs. Their file names describe them: `ls journal | sort -n | grep override`.
 The designs that lost a trade-off are in [experiments/](../experiments).
 
@@ -16,8 +16,9 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [003](003-log-store.md): All groups of a node share one raft-engine log, one writer and its fsync.
 - [005](005-read-consistency.md): A read without a token uses ReadIndex on any replica, so a forgotten token costs latency and never correctness.
 - [145](145-cluster-version.md): A cluster version decides which formats are written, and rises once every node supports the next.
-- [1340](1340-one-upgrade-path.md): Rolling upgrades start from 0.3.0 only, and the data of every release still opens.
+- [1340](1340-one-upgrade-path.md): A release has one rolling upgrade, from its predecessor, and the data of every release still opens.
 - [1320](1320-tagged-state.md): From cluster version 4, the state of shards and the catalog is protobuf instead of a positional format.
+- [3020](3020-upgrade-from-0.4.0-only.md): Rolling upgrades start from 0.4.0. Version 5 refuses older routers, and an active one holds the version at 4.
 
 ## Replication and rejoin
 
@@ -31,6 +32,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [106](106-quorum-reads.md): If the leader is late, a follower polls the other followers and reads without it.
 - [2081](2081-stalled-leaders.md): That poll starts after twice the usual round trip.
 - [142](142-idle-groups.md): Idle groups stop their timers. [1680](1680-idle-groups-with-a-node-down.md) extends that to groups with a node down.
+- [3100](3100-what-names-a-history.md): What names a history in each message between nodes, and where it is checked.
 
 ## Snapshots and recovery
 
@@ -70,6 +72,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [2371](2371-blind-spots-without-cells.md): Two blind spots of a table that has not yet been converted to cells.
 - [1620](1620-files-conversion-and-purge-of-cells.md): A purge encodes cells again from the live rows, because a centroid retains deleted ones.
 - [2160](2160-the-aged-mix-at-3-million-rows.md): Open: the deployment's queries on 3.1 M aged rows exceed their CPU budget, mostly in beams.
+- [3600](3600-a-miss-is-a-share-of-the-final-result.md): A miss is a share of the caller's final result, after thresholds, prefetches and merges.
 
 ## Storage, filters and limits
 
@@ -84,6 +87,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [195](195-purging-deleted-data.md): A purge is a replicated sweep, so segments stay identical on all replicas.
 - [185](185-memory-budget.md): One measured memory budget, in which any voter that lacks memory stops growth.
 - [1860](1860-connection-eviction.md): Connections are closed by the measured memory of the process, since estimates missed the libraries' buffers.
+- [3500](3500-compaction-refers-to-item-segments.md): A compaction refers to its item segments instead of loading them.
+- [3501](3501-memory-of-apply.md): Apply ends a view by its bytes, and frees memory itself.
 
 ## Requests and overload
 
@@ -102,6 +107,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1641](1641-background-deadlines.md): Background work shares 5% of a saturated node until its deadline, within the one budget of [219](219-background-budget.md).
 - [1980](1980-what-a-query-costs-outside-its-search.md): Open: half of a query's CPU is outside its search, and the changes tried removed about 6% of that.
 - [2300](2300-the-profile-guided-build.md): The package has a profile-guided binary, because no avoidable part of a request has over 2% of its time.
+- [3300](3300-one-view-for-each-request.md): A request pins one collection and one view of each shard for all its reads.
+- [3800](3800-reserved-streaming-merges.md): Merges stream and reserve their memory.
 
 ## Placement and resharding
 
@@ -140,6 +147,8 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [1740](1740-statistics-across-shards.md): A router repeats a query until its IDF statistics are those of the states that it searched.
 - [1741](1741-prefetch-and-fusion.md): Any tree of prefetches is evaluated in one round, and ranked after the merge.
 - [2440](2440-hybrid-search-measured.md): Fusion finds every error code of the example, and a text field doubles the CPU time of a large tenant's warm restart.
+- [3204](3204-order-of-replacements.md): The first shard orders a split tenant's replacements.
+- [3205](3205-shards-refuse-an-outdated-alias.md): Shards refuse an outdated alias, in place of a lease.
 
 ## Backups
 
@@ -151,6 +160,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [2022](2022-deleted-tenants-in-a-restore.md): Purged data leaves a bucket by expiry, and a restore revives a deleted tenant only on request.
 - [2023](2023-refill-from-a-bucket.md): An empty replica fetches from the bucket first, and the rest from its peers.
 - [2030](2030-owner-of-a-prefix.md): An owner object reserves a prefix. [2031](2031-verifying-reused-objects.md) verifies the objects that a backup reuses.
+- [3408](3408-check-for-deleted-tenants-was-inferred.md): Erasures are recorded with the tenant, not inferred.
 
 ## Testing and measurement
 
