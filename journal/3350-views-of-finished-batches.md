@@ -23,4 +23,4 @@ A running batch still keeps the items that are replaced during it.
 ## Test
 
 The tester's script now has no refusal in three runs with 1,680 writes, and peaks of 187 to 206 MiB (before: 263 MiB, and 133 MiB on 0.4.0).
-CI has `views_without_reads_are_released_before_writes_are_refused`, and the bound of 2 s in `view_is_renewed_until_the_request_ends`. Neither was run without the fix.
+CI has `views_without_reads_are_released_before_writes_are_refused`, and the bound of 2 s in `view_is_renewed_until_the_request_ends`. The first fails without the rule for low memory.

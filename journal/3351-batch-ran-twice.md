@@ -19,4 +19,4 @@ Asking for the remaining timeout instead would keep the views of all finished re
 ## Test
 
 In three trials of the tester's script, the batch took 3.7 to 4.1 CPU s with writes, and 3.8 to 4.2 without. CI has `view_is_renewed_until_the_request_ends`,
-which was not run without the fix.
+which fails with the fix disabled.

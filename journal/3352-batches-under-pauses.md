@@ -27,4 +27,4 @@ same position on a second replica would prevent that, and replicas publish views
 
 ## Test
 
-`long_request_waits_for_a_paused_replica_with_the_view`, in virtual time. It was not run without the fix. The mock now answers as a replica without the view does.
+`long_request_waits_for_a_paused_replica_with_the_view`, in virtual time. It fails with the wait disabled. The mock now answers as a replica without the view does.

@@ -13,4 +13,4 @@ A listing that spans the rise gets one 400, and must start again.
 
 ## Test
 
-The tester's script now lists all 20 ids through both orders of routers. CI has `cursors_have_statistics_only_from_cluster_version_5`, which was not run without the fix.
+The tester's script now lists all 20 ids through both orders of routers. CI has `cursors_have_statistics_only_from_cluster_version_5`, which fails with the fix disabled.
