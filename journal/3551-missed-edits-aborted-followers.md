@@ -8,7 +8,7 @@ set one field on all items. It aborted a second after it resumed, and at every s
 ## Cause
 
 An edit of about 1 KB copies 1.6 MB of payloads from their files into new rows. A follower checks its memory before it appends a request, so all of these entries reached its log. New rows left
-memory only through a save, which cannot capture the state during a batch or a replay. [3501](3501-bounded-memory-in-apply.md) took those rows to have been in memory before the restart,
+memory only through a save, which cannot capture the state during a batch or a replay. [3501](3501-memory-of-apply.md) took those rows to have been in memory before the restart,
 which is false for a replica that catches up.
 
 ## Fix
