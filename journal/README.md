@@ -177,6 +177,7 @@ The designs that lost a trade-off are in [experiments/](../experiments).
 - [138](138-strict-validity.md): A run is valid only if its writes and queries all succeed in time.
 - [1430](1430-peak-and-overload.md): `peak` and `overload` judge each rate and outage by itself. [1760](1760-the-limits-of-peak.md) profiles what limits them, and [2110](2110-peak-with-full-scans.md) repeats that with full scans.
 - [2360](2360-peak-with-the-profile-guided-build.md): Open: `peak` is valid at 21,000 queries/s, and its gate needs 30% less CPU time.
+- [3039](3039-cost-of-the-fixes-in-peak.md): Open: the fixes of 0.5.0 cost a query about 3% of its CPU time in `peak`, and probably raise the p99 of a return.
 - [2100](2100-where-the-time-goes-on-144-machines.md): The profile of the deployment on 144 machines, which motivated 1901, 1962, 2060, 2080 and 2130. [2101](2101-second-run-on-144-machines.md) measures their result.
 - [2102](2102-third-run-on-144-machines.md): Open: in the third run no query fails, but the two largest tenants miss the latency limit.
 
