@@ -14,6 +14,7 @@ const GENERATIONS: [&str; 2] = ["v1", "v2"];
 const DIMENSION: usize = 128;
 const K: usize = 10;
 const QUERY_COUNT: u64 = 100;
+const WARMUP_QUERY_COUNT: u64 = 1_000;
 
 struct Dataset {
     corpus: Corpus,
@@ -82,6 +83,16 @@ impl Dataset {
         }
     }
 
+    fn build_query(&self, query_index: u64, generation: usize, model: usize) -> Query {
+        let (_, latent) = self.corpus.generate_query(query_index);
+        let values = self.models[model].embed(&latent);
+        Query {
+            vector: Some(Vector::new(GENERATIONS[generation], &values)),
+            k: K as u32,
+            ..Default::default()
+        }
+    }
+
     /// Searches `generation` with queries embedded by `model`. The expected neighbors are always
     /// those of the generation's own model.
     async fn measure_recall(&self, session: &Session, generation: usize, model: usize) -> f64 {
@@ -94,12 +105,7 @@ impl Dataset {
                 K,
                 live_vectors.iter().map(|(id, values)| (*id, values)),
             );
-            let vector = Vector::new(GENERATIONS[generation], &self.models[model].embed(&latent));
-            let query = Query {
-                vector: Some(vector),
-                k: K as u32,
-                ..Default::default()
-            };
+            let query = self.build_query(query_index, generation, model);
             let ids = retry_until_ok(|| query_ids(session, query.clone())).await;
             assert!(
                 ids.len() == K && ids.iter().all(|id| live_vectors.contains_key(id)),
@@ -115,6 +121,11 @@ impl Dataset {
 
     async fn assert_recall(&self, session: &Session) {
         for generation in 0..2 {
+            // The first queries of each audit class scan, so they would not test the graph.
+            for query_index in QUERY_COUNT..QUERY_COUNT + WARMUP_QUERY_COUNT {
+                let query = self.build_query(query_index, generation, generation);
+                retry_until_ok(|| query_ids(session, query.clone())).await;
+            }
             let recall = self.measure_recall(session, generation, generation).await;
             assert!(
                 recall >= 0.95,
