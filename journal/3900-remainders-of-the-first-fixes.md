@@ -33,6 +33,13 @@ Two differ from what reading had suggested:
 - **A purge need not be concurrent with a replacement.** It is enough that one starts between a later replacement and a keyed retry. Any tenant's deletion on the shard starts one.
 - **A restore omits a partly deleted tenant while the original collection exists,** because the check for deleted tenants asks that. The script deletes the collection first.
 
+`replacements_across_a_move_leave_no_whole_revision` shows the case of 3204 without a retry, in 6 of 802 rounds. The audit of concurrent writers has also met it twice.
+
+## Seen once
+
+Two concurrent replacements left no serial order about 10 s after an upgrade had reached cluster version 5, in 1 of 3,390 rounds, and in none of 3,133 on a new cluster.
+A router whose cached cluster version is still 4 requests no order, and the shards accept that. Three runs that aimed at this cause did not show it.
+
 ## Tried without effect
 
 - **A restored copy shares no item versions with its original.** Its logs start at the Unix time in microseconds, so a backfill across an alias's switch attached nothing.

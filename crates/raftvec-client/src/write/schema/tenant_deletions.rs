@@ -14,31 +14,30 @@ use crate::routing::Route;
 use crate::transport::connector::convert_to_refusal;
 use crate::write::{PartResults, Writer};
 
-/// Returns the incarnation that a creation gives the tenant.
-async fn finish_deletion(route: &Route<'_>) -> Result<u32> {
-    let (mut incarnations, mut deleted_incarnation) = (Vec::new(), None);
-    for result in describe_each_shard(route, Describe::default()).await {
-        incarnations.push(match result {
-            Ok(description) => (description.tenant_incarnation, false),
+/// Returns each shard's incarnation of the tenant, and whether it is marked as deleted.
+async fn read_incarnations(route: &Route<'_>) -> Result<Vec<(u32, bool)>> {
+    let results = describe_each_shard(route, Describe::default()).await;
+    (results.into_iter())
+        .map(|result| match result {
+            Ok(description) => Ok((description.tenant_incarnation, false)),
             Err(error) if error.code() == ErrorCode::NotFound => {
-                deleted_incarnation = deleted_incarnation.max(Some(error.tenant_incarnation));
-                (error.tenant_incarnation, true)
+                Ok((error.tenant_incarnation, true))
             }
-            Err(error) => return Err(error),
-        });
-    }
-    let (last_incarnation, _) = incarnations.iter().copied().max().unwrap_or_default();
-    let Some(deleted_incarnation) = deleted_incarnation else {
-        return Ok(last_incarnation);
-    };
-    let mut parts = route.broadcast(&Operation::DeleteTenant(DeleteTenant {
-        remainder: None,
-        prevents_revival: true,
-        max_incarnation: Some(deleted_incarnation),
-    }));
-    // A shard that had the mark of an earlier incarnation may have been created since it was read.
-    let mut states = incarnations.into_iter();
-    parts.retain(|_| states.next() < Some((deleted_incarnation, true)));
+            Err(error) => Err(error),
+        })
+        .collect()
+}
+
+/// Sends `operation` to the shards whose entry in `incarnations` `is_selected` accepts.
+async fn write_to_incarnations(
+    route: &Route<'_>,
+    operation: &Operation,
+    incarnations: &[(u32, bool)],
+    is_selected: impl Fn((u32, bool)) -> bool,
+) -> Result<()> {
+    let mut parts = route.broadcast(operation);
+    let mut states = incarnations.iter().copied();
+    parts.retain(|_| states.next().is_some_and(&is_selected));
     let writer = Writer {
         route,
         caller_write_id: None,
@@ -53,7 +52,40 @@ async fn finish_deletion(route: &Route<'_>) -> Result<u32> {
             _ => {}
         }
     }
+    Ok(())
+}
+
+fn find_last_incarnation(incarnations: &[(u32, bool)], is_deleted: bool) -> Option<u32> {
+    let states = incarnations.iter().filter(|state| state.1 == is_deleted);
+    states.map(|state| state.0).max()
+}
+
+/// Returns the incarnation that a creation gives the tenant.
+async fn finish_deletion(route: &Route<'_>) -> Result<u32> {
+    let incarnations = read_incarnations(route).await?;
+    let (last_incarnation, _) = incarnations.iter().copied().max().unwrap_or_default();
+    let Some(deleted_incarnation) = find_last_incarnation(&incarnations, true) else {
+        return Ok(last_incarnation);
+    };
+    let deletion = Operation::DeleteTenant(DeleteTenant {
+        remainder: None,
+        prevents_revival: true,
+        max_incarnation: Some(deleted_incarnation),
+    });
+    // A shard that had the mark of an earlier incarnation may have been created since it was read.
+    let is_unfinished = |state| state < (deleted_incarnation, true);
+    write_to_incarnations(route, &deletion, &incarnations, is_unfinished).await?;
     Ok(last_incarnation.max(deleted_incarnation.saturating_add(1)))
+}
+
+/// Gives all unmarked shards one incarnation. A shard whose override has lost a deletion and a
+/// creation has an earlier one, to which it would limit the next deletion on the other shards.
+async fn equalize_incarnations(route: &Route<'_>) -> Result<()> {
+    let incarnations = read_incarnations(route).await?;
+    let incarnation = find_last_incarnation(&incarnations, false);
+    let creation = Operation::CreateTenant(CreateTenant { incarnation });
+    let is_earlier = |(other, is_deleted): (u32, bool)| !is_deleted && Some(other) < incarnation;
+    write_to_incarnations(route, &creation, &incarnations, is_earlier).await
 }
 
 impl Writer<'_> {
@@ -63,6 +95,10 @@ impl Writer<'_> {
         &self,
         deletion: &DeleteTenant,
     ) -> Result<PartResults> {
+        // The epoch is 0 until the collection's first override.
+        if self.route.layout_epoch > 0 {
+            equalize_incarnations(self.route).await?;
+        }
         let mut parts = (self.route).broadcast(&Operation::DeleteTenant(deletion.clone()));
         let mut results = PartResults::new();
         while !parts.is_empty() {

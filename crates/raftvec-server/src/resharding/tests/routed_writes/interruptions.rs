@@ -171,6 +171,31 @@ async fn delayed_part_of_a_deletion_that_a_creation_has_finished_deletes_nothing
 }
 
 #[tokio::test(start_paused = true)]
+async fn deletion_reaches_all_shards_after_an_override_has_lost_a_recreation() {
+    for index in 0..2 {
+        let tenant = SplitTenant::create().await;
+        // The other shard has lost both writes.
+        let creation = Operation::CreateTenant(CreateTenant::default());
+        for operation in [build_deletion(), creation] {
+            let shards = tenant.network.shards.0.lock();
+            (shards.write(tenant.shard_indexes[index], TENANT, operation)).unwrap();
+        }
+        for shard_index in list_shard_indexes() {
+            let step = Operation::MoveStep(MoveStep {
+                kind: Some(move_step::Kind::RaiseLayoutEpoch(1)),
+                ..MoveStep::default()
+            });
+            (tenant.network.shards.0.lock().write(shard_index, "", step)).unwrap();
+        }
+        tenant.write(build_upsert(0..20), None).await.unwrap();
+        let result = tenant.write(build_deletion(), build_write_id(1, 0)).await;
+        tenant.session.create_tenant().await.unwrap();
+        assert_eq!(tenant.list_ids().await, [0; 0]);
+        assert_eq!(result.unwrap().affected_count, 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn retry_finishes_a_partial_deletion() {
     let tenant = SplitTenant::create().await;
     let (shard_index, id) = (tenant.shard_indexes[1], build_write_id(1, 0));
