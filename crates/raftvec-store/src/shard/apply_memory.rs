@@ -136,6 +136,10 @@ impl Shard {
         let segments = segments.filter(|segment| segment.is_sealed && segment.has_data_in_memory());
         let (segments, access) = (Vec::from_iter(segments.cloned()), items.file_access.clone());
         drop(items);
+        if !segments.is_empty() {
+            // Later edits have replaced the segments of earlier files, and no save runs meanwhile.
+            super::cache::remove_released_files(repository);
+        }
         for segment in segments {
             match segment.spill_data(repository, &access) {
                 Ok(Some(replacement)) => self.replace_item_segment(&segment, replacement),

@@ -202,7 +202,7 @@ impl Shard {
     }
 }
 
-fn remove_released_files(repository: &Repository) {
+pub(super) fn remove_released_files(repository: &Repository) {
     if let Err(error) = repository.collect_garbage() {
         tracing::warn!(%error, "removing the files of compacted segments failed");
     }

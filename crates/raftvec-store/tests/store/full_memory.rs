@@ -128,6 +128,38 @@ fn spilled_payloads_leave_the_state_and_the_files_unchanged() {
 }
 
 #[test]
+fn spilled_files_of_replaced_segments_are_removed_without_a_save() {
+    if !enter_own_process() {
+        return;
+    }
+    let (mut expected, mut random) = (Replica::new(&["a"]), Random::seed_from_u64(3));
+    enable_memory_budget(Some(512 << 20));
+    let available_bytes = get_memory_budget().get_status().get_available_bytes();
+    let _filler = std::hint::black_box(vec![1_u8; available_bytes as usize + (32 << 20)]);
+    let file_system = SimulatedFileSystem::new(0);
+    let repository = open_repository(&file_system).unwrap();
+    let replica = Replica::from_config(ShardConfig {
+        keeps_payloads_on_disk: true,
+        ..expected.config.clone()
+    });
+    for _ in 0..600 {
+        write_random_change(&mut expected, &mut random);
+        let entries = std::mem::take(&mut expected.log);
+        (replica.shard)
+            .apply_with_repository(&entries, Some(&repository))
+            .unwrap();
+    }
+    let used_bytes = file_system.get_used_bytes();
+    repository.collect_garbage().unwrap();
+    let needed_bytes = file_system.get_used_bytes();
+    assert!(
+        used_bytes < 2 * needed_bytes,
+        "{used_bytes} of {needed_bytes}"
+    );
+    assert!(replica.list_items() == expected.list_items());
+}
+
+#[test]
 fn compaction_frees_the_ids_of_segments_on_disk_without_a_save() {
     const BATCH_COUNT: u64 = 200;
     if !enter_own_process() {
