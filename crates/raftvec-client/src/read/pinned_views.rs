@@ -236,7 +236,8 @@ impl Reader<'_> {
             is_delayed: false,
         };
         let mut request = self.build_request(&read, &Operation::Count(Count::default()), &dispatch);
-        let (connector, start_time) = (self.route.topology.connector.clone(), views.start_time);
+        let (connector, start_time) = (&self.route.topology.connector, views.start_time);
+        let connector = (connector.bind_to_request()).unwrap_or_else(|| connector.clone());
         let renew_view = async move {
             loop {
                 sleep(RENEWAL_INTERVAL).await;

@@ -64,6 +64,12 @@ pub trait NodeConnector: Send + Sync + 'static {
         Ok(convert_response(node, response)?.leads_shard)
     }
 
+    /// Returns the connector for a task that the current request spawns, if this one works only in
+    /// the request's own task.
+    fn bind_to_request(&self) -> Option<std::sync::Arc<dyn NodeConnector>> {
+        None
+    }
+
     /// Returns whether the connections to the nodes have TLS.
     fn uses_tls(&self) -> bool {
         false

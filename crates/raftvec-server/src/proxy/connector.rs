@@ -78,6 +78,10 @@ impl NodeConnector for ProxyConnector {
         connector.get_topology(node, request).await
     }
 
+    fn bind_to_request(&self) -> Option<Arc<dyn NodeConnector>> {
+        Some(get_request_connector().ok()?)
+    }
+
     fn uses_tls(&self) -> bool {
         self.without_key.uses_tls()
     }
@@ -91,5 +95,26 @@ impl NodeConnector for ProxyConnector {
             Err(error) if error.code() == ErrorCode::Unauthenticated => Ok(()),
             result => result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftvec_client::GrpcConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn bound_connector_keeps_the_key_after_the_request_scope() {
+        let create_connector = || GrpcConnector::new(GrpcConfig::default()).unwrap();
+        let proxy = ProxyConnector::new(create_connector());
+        let key = Arc::new(KeyConnector {
+            connector: Arc::new(create_connector().with_api_key("key").unwrap()),
+            unreported_refusals: Mutex::default(),
+        });
+        let bound = REQUEST_KEY.sync_scope(key.clone(), || proxy.bind_to_request());
+        let expected = Arc::as_ptr(&key.connector);
+        assert!(std::ptr::addr_eq(Arc::as_ptr(&bound.unwrap()), expected));
+        assert!(proxy.bind_to_request().is_none());
     }
 }
