@@ -210,6 +210,8 @@ async fn list_fails_if_its_marker_ends_between_two_pages() -> Result<()> {
     assert!(!path.exists());
     fixture.run_client_command(&command).await?;
     (fixture.run_client_command(&(command.replace("--list", "--only") + " --undelete"))).await?;
+    // The session's token does not cover the command's writes.
+    tenant.invalidate_token();
     assert_eq!(tenant.count(None).await?, ITEM_COUNT);
     Ok(())
 }
@@ -241,6 +243,7 @@ async fn commands_accept_an_alias() -> Result<()> {
         &format!("import current {}", path.display()),
     ] {
         fixture.run_client_command(command).await?;
+        tenant.invalidate_token();
         assert_eq!(tenant.count(None).await?, 10);
     }
     let command = "restore-items current --from passages --tenant acme";
